@@ -44,9 +44,10 @@ FocusView::~FocusView() {
   if (table_) table_->get_viewers().remove_viewer(host_);
 }
 
-void FocusView::begin_landing(LandingQueue& queue) {
+void FocusView::begin_landing(LandingQueue& queue, const Subscription* origin) {
   renew_barrier();
-  if (permit_.get_queue() == nullptr) permit_.enter_queue(queue);
+  if (permit_.get_queue() == nullptr)
+    permit_.enter_queue(queue, origin != nullptr ? origin->id : focus_vessel_.value);
 }
 
 void FocusView::renew_barrier() {
@@ -56,9 +57,10 @@ void FocusView::renew_barrier() {
 
 bool FocusView::acquire_permit() {
   if (!landing_ || permit_.get_queue() == nullptr) return true;
-  has_large_scene_ = lease_.has_large_scene();
+  const Subscription* large_scene = lease_.find_large_scene();
+  has_large_scene_ = large_scene != nullptr;
   if (has_large_scene_ && permit_.get_queue() != &context_.large_landings)
-    permit_.enter_queue(context_.large_landings);
+    permit_.enter_queue(context_.large_landings, large_scene->id);
   return !permit_.is_waiting();
 }
 

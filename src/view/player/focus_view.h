@@ -43,7 +43,9 @@ class FocusView {
 
   // From now on, is_assembled() requires every write acknowledged before this call.
   // A landing that is still queued keeps its position.
-  void begin_landing(LandingQueue& queue);
+  // It takes turns with the landings of other focuses, or with those from other scenes than a given
+  // `origin`.
+  void begin_landing(LandingQueue& queue, const Subscription* origin = nullptr);
   // The same for a landing that has begun, which does not queue a second time.
   void renew_barrier();
   bool is_assembled() const { return landing_ && landing_->is_assembled; }

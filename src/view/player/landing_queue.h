@@ -1,13 +1,16 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 
+#include "common/hash_map.h"
 #include "common/timer.h"
 
 namespace subspace {
 
-// A semaphore that admits landings in order. Without it, the landings of a backlog would advance
-// in lockstep, and each would keep a scene loaded and a table current for the whole wait.
+// A semaphore that admits landings. Without it, the landings of a backlog would advance in
+// lockstep, and each would keep a scene loaded and a table current for the whole wait. Sites take
+// turns by fair queueing, and the landings of one site keep their order.
 class LandingQueue {
  public:
   // A landing that is stuck for this long continues, but no longer counts toward the capacity.
@@ -28,7 +31,8 @@ class LandingQueue {
     Permit& operator=(const Permit&) = delete;
     ~Permit() { leave_queue(); }
 
-    void enter_queue(LandingQueue& queue);
+    // `site_key` is equal for landings that are known to need the same scene.
+    void enter_queue(LandingQueue& queue, uint64_t site_key);
     void leave_queue();
     // Null once it has left.
     const LandingQueue* get_queue() const { return queue_; }
@@ -38,6 +42,10 @@ class LandingQueue {
     friend class LandingQueue;
 
     LandingQueue* queue_ = nullptr;
+    uint64_t site_key_ = 0;
+    // In the queue's virtual time, which advances by one when every site has had a turn.
+    uint64_t turn_ = 0;
+    boost::intrusive::set_member_hook<> waiting_hook_;
     MonotonicTime expiry_;
     MonotonicTime renewal_deadline_;
     Task on_granted_;
@@ -49,12 +57,33 @@ class LandingQueue {
   size_t get_waiting_count() const { return waiting_.size(); }
 
  private:
+  struct Site {
+    size_t waiting_count = 0;
+    uint64_t last_turn = 0;
+  };
+
+  struct HasEarlierTurn {
+    bool operator()(const Permit& first, const Permit& second) const {
+      return first.turn_ < second.turn_;
+    }
+  };
+
+  void add_waiting_permit(Permit& permit);
+  void remove_waiting_permit(Permit& permit);
   void grant_permits();
 
   EventLoop& loop_;
   const size_t capacity_;
   const Duration permit_timeout_;
-  boost::intrusive::list<Permit> waiting_;
+  // Equal turns are in the order of arrival.
+  boost::intrusive::multiset<
+      Permit, boost::intrusive::compare<HasEarlierTurn>,
+      boost::intrusive::member_hook<Permit, boost::intrusive::set_member_hook<>,
+                                    &Permit::waiting_hook_>>
+      waiting_;
+  // Those with waiting permits.
+  HashMap<uint64_t, Site> sites_;
+  uint64_t granted_turn_ = 0;
   // In the order of their expiry.
   boost::intrusive::list<Permit> granted_;
   Timer grant_timer_;

@@ -108,12 +108,6 @@ std::unique_ptr<FocusView> PlayerViewer::create_view(const v1::Focus& focus) {
   return std::make_unique<FocusView>(context_, host_, focus, owner);
 }
 
-// A crowd that moves is not known to be one until its new scene has loaded.
-LandingQueue& PlayerViewer::choose_landing_queue() const {
-  if (previous_table_ && previous_table_->is_expensive()) return context_.large_landings;
-  return has_landed_ ? context_.landings : context_.login_landings;
-}
-
 void PlayerViewer::start_landing() {
   const Milliseconds age = is_suspended() && view_ ? host_.get_time() - view_->get_time() : -1ms;
   if (age < 0ms || age >= kMaxPreloadAge) {
@@ -124,7 +118,12 @@ void PlayerViewer::start_landing() {
 }
 
 void PlayerViewer::await_landing() {
-  view_->begin_landing(choose_landing_queue());
+  if (previous_table_ && previous_table_->is_expensive()) {
+    // A crowd that moves is not known to be one until its new scene has loaded.
+    view_->begin_landing(context_.large_landings, previous_table_->get_scene().get());
+  } else {
+    view_->begin_landing(has_landed_ ? context_.landings : context_.login_landings);
+  }
   state_ = State::kLanding;
   alarm_.wake_now(SchedulingClass::kLanding);
 }

@@ -97,7 +97,6 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   }
 
   std::unique_ptr<FocusView> create_view(const v1::Focus& focus);
-  LandingQueue& choose_landing_queue() const;
   void start_landing();
   void await_landing();
   bool is_ready_to_land(const FocusView& view) const;

@@ -17,10 +17,10 @@ class SceneLease {
 
   // Switches to the successor if it has loaded.
   void adopt_successor();
-  // Of the successor, if there is one.
-  bool has_large_scene() const {
+  // The successor, if there is one. Null unless that scene is large.
+  const Subscription* find_large_scene() const {
     const SubscriptionPtr& scene = successor_ ? successor_ : scene_;
-    return scene && scene->is_large(context_.options);
+    return scene && scene->is_large(context_.options) ? scene.get() : nullptr;
   }
   // Returns whether a successor has loaded. The owner is asked for a refresh when one does.
   bool poll_successor();
