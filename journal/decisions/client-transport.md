@@ -132,3 +132,29 @@ double the datagrams of a sparse flow, and so undo the gain.
 
 We found few frames left to remove. A player receives 6.6 a second, and the `update_ack` and `update_delivery` waits require
 nearly all of them. A shorter datagram header would save 6 of 35 bytes, for a second protocol version.
+
+## Tail loss probes, and postponed acknowledgements
+
+The repair timeout still doubled `command` p99 under loss. Repeating every last datagram is too dear, but the client knows which frames matter: each
+request gets a prompt reply, and that reply acknowledges it. If the acknowledgement is overdue, the request or its reply was lost. The client then
+repeats its frame once, and the node answers a repeated frame with its own newest one. That needs no timer at the node, and no new packet type.
+
+We first had the node repair on the stream. But a node that reads late would take frames in flight for lost, and move its clients to TCP just
+when it is overloaded. For the same reason the client's timeout follows the measured response time.
+
+Three groups of 300 bots played on one node at once, through a link with a 100 ms round trip and 1% loss each way. p99 in ms, the round trip
+included, in three runs of 120 s on a busy machine:
+
+| | `command` | `update_ack` | `update_delivery` | `chat` | `chat` p99.9 |
+|---|---|---|---|---|---|
+| TCP alone | 459, 442, 385 | 303, 295, 287 | 369, 360, 360 | 467, 475, 336 | 573, 770, 573 |
+| datagrams, released client | 721, 451, 442 | 270, 303, 270 | 360, 360, 344 | 451, 492, 344 | 786, 819, 786 |
+| with tail loss probes | 279, 287, 295 | 270, 270, 270 | 336, 344, 344 | 401, 426, 336 | 786, 803, 803 |
+
+Datagrams now equal or beat TCP at p99 in these four waits. `landing` had 300 samples a run, and ranged from 295 to 606 ms in all three rows.
+A lost last frame that answers no request still waits for the timeout, which shows in the last column. The CPU of TCP alone was not measured again.
+
+**Acknowledgements.** Each frame of a steady flow reveals the loss of the one before, so a client now acknowledges such a flow about once a
+second, and a node's next frame acknowledges a keepalive. A node receives 0.8 datagrams that only acknowledge per player and second, down from an
+estimated 1.9, and sends almost none. That saves a fifth of the time in `recvmmsg`, which is under 1% of a gateway, and about 2% of the bots' CPU.
+The price: a path that fails entirely under such a flow is repaired after 1,050 ms instead of 400, unless the client has a request.
