@@ -9,9 +9,9 @@ inline void prefetch_bytes(const void* data, size_t size) {
   constexpr size_t kCacheLineBytes = 64;
   const char* bytes = static_cast<const char*>(data);
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset, 0, 2);
+    __builtin_prefetch(bytes + offset);
   }
-  if (size > 0) __builtin_prefetch(bytes + size - 1, 0, 2);
+  if (size > 0) __builtin_prefetch(bytes + size - 1);
   // GCC otherwise takes a function that only prefetches for pure, and removes the calls to it.
   asm volatile("");
 }
