@@ -78,7 +78,7 @@ class IpsecMbAes128Gcm final : public Aead {
     static const IMB_MGR* const kManager = [] {
       IMB_MGR* manager = alloc_mb_mgr(0);
       SUBSPACE_CHECK(manager != nullptr);
-      init_mb_mgr_avx2(manager);
+      init_mb_mgr_auto(manager, nullptr);
       SUBSPACE_CHECK(imb_get_errno(manager) == 0);
       return manager;
     }();

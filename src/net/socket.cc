@@ -150,7 +150,6 @@ StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& a
     if (socket_count > 1) set_option(socket, SOL_SOCKET, SO_REUSEPORT);
     set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
     set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
-    set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
     const int family = find_wildcard_family(socket.get());
     if (family == AF_INET) set_option(socket, IPPROTO_IP, IP_PKTINFO);
     if (family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO);

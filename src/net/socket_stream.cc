@@ -105,7 +105,7 @@ void SocketStream::schedule_handshake_step() {
   if (std::exchange(is_handshake_step_pending_, true)) return;
   state_ = State::kHandshaking;
   update_watch();
-  context_->loop.start_class_timer(SchedulingClass::kHandshake, server_host_.empty() ? 24ms - context_->loop.get_time().time_since_epoch() % 24ms : 0ms, [weak_self = weak_from_this()] {
+  context_->loop.post_low_priority([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) self->run_handshake_step();
   });
 }
