@@ -454,7 +454,8 @@ AdminClient ClusterDirectory::make_admin_client(NodeId node) const {
   return {.url = get_node(node).admin_url(),
           .token = sign_token(Identity::make_operator()),
           .trusted_certificates_pem = ca_certificate_pem_,
-          .token_key_file = manifest_.operator_key_file()};
+          .token_key_file = manifest_.operator_key_file(),
+          .is_legacy_node = !uses_operator_key_};
 }
 
 std::vector<AdminClient> ClusterDirectory::make_admin_clients() const {

@@ -74,7 +74,7 @@ StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::open(LocalClusterOptions o
       ClusterDirectory::has_manifest(options.directory)
           ? ClusterDirectory::open(options.directory)
           : ClusterDirectory::create(options.directory, options.has_client_tls,
-                                     options.has_operator_key));
+                                     !options.uses_legacy_formats));
   std::unique_ptr<LocalCluster> cluster(
       new LocalCluster(std::move(options), std::move(lock), std::move(directory)));
   if (!cluster->members_.empty()) return cluster;
@@ -111,7 +111,7 @@ Status LocalCluster::found_cluster() {
                             [](const TransferProgress& /*progress*/) {});
     });
   }
-  const StatusOr<internal::Topology> topology = plan_new_universe(nodes, options_.settings);
+  StatusOr<internal::Topology> topology = plan_new_universe(nodes, options_.settings);
   if (absl::IsAlreadyExists(topology.status())) {
     if (const auto unfinished = find_unfinished_topology(nodes)) {
       SUBSPACE_RETURN_IF_ERROR(check_restart_settings(unfinished->settings(), options_.settings));
@@ -123,6 +123,7 @@ Status LocalCluster::found_cluster() {
     return check_restart_settings(stored.settings(), options_.settings);
   }
   SUBSPACE_RETURN_IF_ERROR(topology.status());
+  if (options_.uses_legacy_formats) topology->clear_refuses_sole_growth();
   return found_named_cluster(&directory_, nodes, *topology,
                              std::bind_front(initialize_cluster, nodes));
 }

@@ -41,8 +41,8 @@ struct LocalClusterOptions {
   v1::Settings settings;
   // These three apply to a new cluster only.
   bool has_client_tls = true;
-  // A `program` before version 0.4.0 needs false.
-  bool has_operator_key = true;
+  // Creates it as versions before 0.4.0 did, so that `program` may be one of them.
+  bool uses_legacy_formats = false;
   // Each node takes kPortsPerNode consecutive ports from here. Zero selects free ones.
   uint16_t first_port = 0;
 

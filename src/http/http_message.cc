@@ -61,10 +61,13 @@ std::string encode_json_line(const google::protobuf::Message& message) {
   return print_json(message, JsonDefaults::kInclude, /*is_indented=*/false) + "\n";
 }
 
-Status decode_json(const std::string& text, google::protobuf::Message& message) {
+Status decode_json(const std::string& text, google::protobuf::Message& message,
+                   bool ignores_unknown_fields) {
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = ignores_unknown_fields;
   const absl::string_view json = absl::StripPrefix(text, "\uFEFF");
   const auto status =
-      google::protobuf::util::JsonStringToMessage({json.data(), json.size()}, &message);
+      google::protobuf::util::JsonStringToMessage({json.data(), json.size()}, &message, options);
   if (status.ok()) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format(
       "invalid JSON for {}: {}", message.GetDescriptor()->name(), status.message().ToString()));

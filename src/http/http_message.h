@@ -36,7 +36,8 @@ std::string encode_json(const google::protobuf::Message& message,
                         JsonDefaults defaults = JsonDefaults::kInclude);
 // With defaults, and on one line, as in JSON Lines.
 std::string encode_json_line(const google::protobuf::Message& message);
-Status decode_json(const std::string& text, google::protobuf::Message& message);
+Status decode_json(const std::string& text, google::protobuf::Message& message,
+                   bool ignores_unknown_fields = false);
 
 // The body of every failure is a v1::Error in JSON.
 HttpResponse make_error_response(const v1::Error& error);

@@ -29,7 +29,7 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
                             .nodes = {},
                             .config_overrides = scenario.node_config,
                             .settings = scenario.settings,
-                            .has_operator_key = options.server_program.empty()};
+                            .uses_legacy_formats = !options.server_program.empty()};
   std::ranges::copy(options.node_config, std::back_inserter(local.config_overrides));
   const size_t machine_count = scenario.get_initial_machine_count();
   for (size_t index = 0; index < scenario.node_count; ++index) {
