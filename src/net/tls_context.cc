@@ -76,6 +76,7 @@ Status configure_protocol(SSL_CTX* context, const TlsOptions& options) {
 
 StatusOr<std::shared_ptr<TlsContext>> TlsContext::create(const TlsOptions& options) {
   std::shared_ptr<TlsContext> context(new TlsContext);
+  context->make_client_handshake_ = options.make_client_handshake;
   SUBSPACE_RETURN_IF_ERROR(context->reload(options));
   return context;
 }

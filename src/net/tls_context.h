@@ -11,6 +11,9 @@ struct ssl_ctx_st;
 
 namespace subspace {
 
+class CustomTlsHandshake;
+using TlsHandshakeFactory = std::unique_ptr<CustomTlsHandshake> (*)();
+
 struct TlsOptions {
   // Required to listen, and to connect if `is_mutual`.
   CertifiedKey identity;
@@ -22,6 +25,9 @@ struct TlsOptions {
   bool is_mutual = false;
   // Key exchange groups in OpenSSL's syntax, most preferred first.
   std::string groups = "X25519:P-256";
+  // If set, it makes the handshakes of outgoing connections, to which no other option then applies.
+  // A reload does not change it.
+  TlsHandshakeFactory make_client_handshake = nullptr;
 };
 
 // Credentials for TLS 1.3 and, unless mutual, 1.2. Thread-safe, so networks on several loops may
@@ -35,10 +41,12 @@ class TlsContext {
 
   bool has_identity() const;
   std::shared_ptr<ssl_ctx_st> get_native_context() const;
+  TlsHandshakeFactory get_handshake_factory() const { return make_client_handshake_; }
 
  private:
   TlsContext() = default;
 
+  TlsHandshakeFactory make_client_handshake_ = nullptr;
   mutable std::mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_;
 };

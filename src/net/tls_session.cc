@@ -35,10 +35,14 @@ Status make_alert_error(std::string_view direction, int description) {
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host,
                        TlsWorkspace& workspace, OverheadMeter& meter)
-    : workspace_(&workspace),
-      meter_(meter),
-      is_server_(server_host.empty()),
-      handshake_(std::make_unique<TlsHandshake>(context, server_host, workspace.output)) {}
+    : workspace_(&workspace), meter_(meter), is_server_(server_host.empty()) {
+  if (const TlsHandshakeFactory make_handshake = context.get_handshake_factory();
+      make_handshake != nullptr && !is_server_) {
+    custom_handshake_ = make_handshake();
+  } else {
+    handshake_ = std::make_unique<TlsHandshake>(context, server_host, workspace.output);
+  }
+}
 
 std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char> plaintext) {
   SUBSPACE_CHECK(plaintext.size() >= ciphertext.size() + kMaxTlsRecordBytes);
@@ -93,7 +97,18 @@ void TlsSession::set_workspace(TlsWorkspace& workspace) {
   if (reader_) reader_->set_workspace(workspace);
 }
 
+void TlsSession::advance_custom_handshake(std::string_view& input) {
+  const auto progress = custom_handshake_->advance(input, *workspace_);
+  status_ = progress.status();
+  const std::optional<CustomTlsHandshake::Result> result = progress.value_or(std::nullopt);
+  if (!result) return;
+  reader_.emplace(result->cipher_suite, result->read_secret, *workspace_);
+  writer_.emplace(result->cipher_suite, result->write_secret, *workspace_);
+  custom_handshake_.reset();
+}
+
 void TlsSession::advance_handshake(std::string_view& input) {
+  if (custom_handshake_) return advance_custom_handshake(input);
   const StatusOr<bool> is_complete = handshake_->advance(input);
   status_ = is_complete.status();
   if (!is_complete.value_or(false)) return;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "net/custom_tls_handshake.h"
 #include "net/overhead_meter.h"
 #include "net/tls_handshake.h"
 #include "net/tls_record_cipher.h"
@@ -38,6 +39,7 @@ class TlsSession {
 
  private:
   void advance_handshake(std::string_view& input);
+  void advance_custom_handshake(std::string_view& input);
   // Returns the size of the application data that it has written to `plaintext`.
   size_t receive_record(std::string_view record, char* plaintext);
   void receive_alert(std::string_view alert);
@@ -58,7 +60,9 @@ class TlsSession {
   std::optional<TlsRecordCipher> reader_;
   std::string partial_record_;
   std::string partial_handshake_message_;
+  // A new session has one of these two.
   std::unique_ptr<TlsHandshake> handshake_;
+  std::unique_ptr<CustomTlsHandshake> custom_handshake_;
 };
 
 }  // namespace subspace

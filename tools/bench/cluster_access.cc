@@ -1,5 +1,6 @@
 #include "bench/cluster_access.h"
 
+#include "bench/unverified_handshake.h"
 #include "config/text_file.h"
 
 namespace subspace::bench {
@@ -13,6 +14,8 @@ StatusOr<ClusterAccess> ClusterAccess::read_from_options(const RunOptions& optio
     SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.operator_key_file));
     SUBSPACE_ASSIGN_OR_RETURN(access.operator_key, TokenKey::parse(text));
   }
+  // The cluster may redirect a bot to any address.
+  access.verifies_loopback = options.verifies_tls || options.local_addresses.empty();
   if (!options.ca_file.empty()) {
     SUBSPACE_ASSIGN_OR_RETURN(access.ca_certificate_pem, read_text_file(options.ca_file));
   }
@@ -46,9 +49,17 @@ StatusOr<ClientRuntime> ClusterAccess::make_runtime() const {
   return make_tcp_runtime();
 }
 
-StatusOr<std::shared_ptr<TlsContext>> ClusterAccess::make_tls_context() const {
+StatusOr<std::shared_ptr<TlsContext>> ClusterAccess::make_bot_tls_context() const {
   if (!uses_tls) return std::shared_ptr<TlsContext>();
-  return TlsContext::create({.trusted_certificates_pem = ca_certificate_pem});
+  const bool is_verified = verifies_loopback || !has_only_loopback_bots();
+  return TlsContext::create(
+      {.trusted_certificates_pem = ca_certificate_pem,
+       .make_client_handshake = is_verified ? nullptr : make_unverified_handshake});
+}
+
+bool ClusterAccess::has_only_loopback_bots() const {
+  return std::ranges::all_of(
+      get_bot_addresses(), [](const std::string& address) { return address.starts_with("127."); });
 }
 
 }  // namespace subspace::bench

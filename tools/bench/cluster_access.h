@@ -23,7 +23,8 @@ struct ClusterAccess {
   StatusOr<ClientOptions> make_operator_options() const;
   StatusOr<ClientRuntime> make_runtime() const;
   // Null for plain TCP.
-  StatusOr<std::shared_ptr<TlsContext>> make_tls_context() const;
+  StatusOr<std::shared_ptr<TlsContext>> make_bot_tls_context() const;
+  bool has_only_loopback_bots() const;
 
   std::vector<std::string> addresses;
   bool uses_tls = true;
@@ -31,6 +32,8 @@ struct ClusterAccess {
   TokenKey token_key;
   TokenKey operator_key;
   std::vector<std::string> local_addresses;
+  // Whether bots verify certificates on loopback addresses too. All other clients always do.
+  bool verifies_loopback = false;
 };
 
 }  // namespace subspace::bench

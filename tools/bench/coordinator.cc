@@ -197,7 +197,9 @@ class Coordinator {
         cluster_, ManagedCluster::start_cluster(plan_.scenario, options_, options_.data_directory));
     const AdminClient admin = cluster_->get_nodes().get_directory().make_admin_client(NodeId(1));
     fmt::print("Dashboard: {}/#token={}\n", admin.url, admin.token);
-    return cluster_->get_access();
+    ClusterAccess access = cluster_->get_access();
+    access.verifies_loopback = options_.verifies_tls;
+    return access;
   }
 
   // The import and the read-back are not measured, so background threads may use the bots' CPUs

@@ -21,6 +21,9 @@ struct RunOptions {
   std::string report_file;
   bool skips_check = false;
   bool is_dry_run = false;
+  // Off, because OpenSSL's handshakes make the bots the bottleneck of a mass reconnection. Turn it
+  // on for nodes whose tls_groups lack X25519. See journal/decisions/bot-handshakes.md.
+  bool verifies_tls = false;
 
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> data_node_count;

@@ -26,10 +26,9 @@ constexpr size_t kMinBlocksPerWorker = 32;
 
 // One pair of addresses has only about 28,000 ports, so each worker uses its own source address.
 std::string select_source_host(const ClusterAccess& access, size_t worker_index) {
-  const bool is_local =
-      std::ranges::all_of(access.get_bot_addresses(),
-                          [](const std::string& address) { return address.starts_with("127."); });
-  return is_local ? fmt::format("127.1.{}.{}", worker_index / 250, worker_index % 250 + 1) : "";
+  return access.has_only_loopback_bots()
+             ? fmt::format("127.1.{}.{}", worker_index / 250, worker_index % 250 + 1)
+             : "";
 }
 
 class Worker {
@@ -78,7 +77,7 @@ class Worker {
  private:
   Status create_bots() {
     const Plan& plan = input_.plan;
-    SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_tls_context());
+    SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_bot_tls_context());
     const TcpOptions options{.tls = std::move(tls),
                              .source_host = select_source_host(input_.access, index_)};
     datagram_network_ = make_datagram_network(loop_, options);
