@@ -13,6 +13,8 @@
 | [admission-control](decisions/admission-control.md) | When to refuse a login |
 | [background-scheduling](decisions/background-scheduling.md) | What takes an event loop's CPU |
 | [backup](decisions/backup.md) | Backups |
+| [bot-handshakes](decisions/bot-handshakes.md) | The bots' TLS handshakes |
+| [bots-on-many-machines](decisions/bots-on-many-machines.md) | Bots on many machines |
 | [checker](decisions/checker.md) | An independent record checker |
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
@@ -29,6 +31,7 @@
 | [dashboard](decisions/dashboard.md) | A dashboard that stays fast with 2,000,000 vessels |
 | [definition-dictionary](decisions/definition-dictionary.md) | A dictionary for definitions |
 | [detach](decisions/detach.md) | Detach |
+| [emulated-faults](decisions/emulated-faults.md) | Slow machines without privileges |
 | [event-loop](decisions/event-loop.md) | Event loop and transport |
 | [event-stream](decisions/event-stream.md) | The event stream, and operators' writes |
 | [feed-credit](decisions/feed-credit.md) | Feeds with credit |

@@ -1,0 +1,21 @@
+# Bots on many machines
+
+**Problem.** Earlier runs on real machines gave each load generator its own accounts and sites, so players never met. One plan had to be divided
+among processes that share no memory and no clock, with no agent on the machines.
+
+| question | options | choice |
+|---|---|---|
+| Meeting | A start time as a flag; a socket to part 1; the cluster's chat | Chat. The import takes an unknown time and needs two barriers, and a socket needs one more address and port. `--start-at` remains, for faults from outside. |
+| Vessel ids | Publish all 7 million that bots use; import by owner | By owner. Only the stations' ids are published, 90 per message. |
+| Which bots | By index; by the gateway that the cluster prefers; by site | By site. A crew and its viewers stay on one clock, and the shared table of due deliveries still works. The cluster's preference changes with load, so `--local-gateways` overrides it instead. |
+| Clocks | Wall clocks, which differ by tens of milliseconds on borrowed machines; cluster time | Cluster time, as a ruler only: it stands still in an outage, so part 1 publishes its offset, and all map to part 1's clock. |
+| The checker's real-time order | A tolerance in each check; wider intervals in the record | Wider intervals. No check changed, and an error within the bound cannot cause a false violation. |
+| Read-back | One, after gathering the records; one per part | Per part, since the records may be gathered only after the cluster is gone. The loader already dropped repeated pages. A vessel whose id no client learned is not read. |
+| Merging | Average the quantiles; carry histograms | Histograms, about 55 KB per part, through the same report code. |
+
+**Test.** Three parts of `storm --scale 0.03`, in time namespaces whose monotonic clocks were 7,777 s apart, on one busy machine. The clock
+uncertainty was 0.6 to 1.1 ms and the drift -0.7 to 0.1 ms. The merged report met every wait, and the records together had no violation. One record
+alone has violations, as it must: the other parts' trades are missing. It has not run on several machines yet.
+
+**Open.** A check needs all parts' records, so there is no checked sample of a large run. Each part allocates the per-bot tables of the whole plan,
+about 0.8 GB at 600,000 players.
