@@ -13,7 +13,7 @@ function formatVersion(version) {
     version.sequence,
     formatKind(version.write_kind),
     createTimeLink(version.stamp),
-    version.write_kind === "WRITE_KIND_UPDATE" ? "" : actor,
+    version.write_kind.endsWith("_UPDATE") ? "" : actor,
     formatRealTime(version.real_time_ms),
     version.attributes.cargo.map((goods) => `${formatCount(goods.quantity)} × #${goods.good_id}`).join(", "),
     version.partner_id === "0" ? "" : createVesselLink(version.partner_id),

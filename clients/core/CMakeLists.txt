@@ -26,6 +26,7 @@ add_custom_command(OUTPUT ${message_sources} ${message_headers}
 set(shared_sources
   clients/cpp/client/client.cc clients/cpp/client/cluster_link.cc
   clients/cpp/client/difference_decoder.cc clients/cpp/client/failover_policy.cc
+  clients/cpp/client/flight_planning.cc
   clients/cpp/client/frame_batcher.cc clients/cpp/client/node_connection.cc
   clients/cpp/client/player_clock.cc clients/cpp/client/removal_detector.cc
   clients/cpp/client/request_queue.cc clients/cpp/client/subscriptions.cc
@@ -34,7 +35,7 @@ set(shared_sources
   src/model/attributes.cc src/model/clock.cc src/model/version.cc src/model/version_difference.cc
   src/model/welcome.cc
   src/orbit/conic.cc src/orbit/elementary.cc src/orbit/frames.cc src/orbit/frequency.cc
-  src/orbit/propagation.cc src/orbit/trajectory.cc)
+  src/orbit/patched_conics.cc src/orbit/propagation.cc src/orbit/trajectory.cc)
 list(TRANSFORM shared_sources PREPEND ${root}/)
 file(GLOB own_sources CONFIGURE_DEPENDS *.cc)
 

@@ -7,6 +7,7 @@
 #include "cli/admin_session.h"
 #include "cli/text_table.h"
 #include "cli/time_text.h"
+#include "model/version.h"
 
 namespace subspace {
 namespace {
@@ -38,7 +39,7 @@ std::string format_actor(const v1::VesselVersion& event) {
 std::string format_versions(const v1::OperatorResult& result) {
   TextTable table({"sequence", "write", "actor", "stamp", "real time", "partner", "name"});
   for (const v1::VesselVersion& version : result.versions()) {
-    const bool is_event = version.write_kind() != v1::WRITE_KIND_UPDATE;
+    const bool is_event = !is_update_kind(version.write_kind());
     table.add_row(
         version.sequence(), format_write_kind(version), is_event ? format_actor(version) : "-",
         format_time(version.stamp()), format_real_time(version.real_time_ms()),

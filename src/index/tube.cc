@@ -21,6 +21,16 @@ std::vector<Tube> make_tubes(const SolarSystem& system, const Motion& motion, do
   }
 }
 
+std::vector<Tube> make_tubes(const SolarSystem& system, const FlightPath& path,
+                             TimeInterval interval) {
+  if (path.legs.empty()) return make_tubes(system, path.first_motion, 0, interval);
+  std::vector<Tube> tubes;
+  path.visit_segments(interval, [&](const Motion& motion, TimeInterval part) {
+    std::ranges::copy(make_tubes(system, motion, 0, part), std::back_inserter(tubes));
+  });
+  return tubes;
+}
+
 std::optional<UniverseTime> find_first_contact(const SolarSystem& system, const Tube& first,
                                                const Tube& second) {
   if (!share_body_and_time(first, second)) return std::nullopt;

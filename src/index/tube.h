@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "orbit/motion.h"
+#include "orbit/flight_path.h"
 #include "orbit/solar_system.h"
 
 namespace subspace {
@@ -27,6 +27,8 @@ inline bool share_body_and_time(const Tube& first, const Tube& second) {
 
 // The tubes that follow `motion` during `interval`: one for each central body, up to any impact.
 std::vector<Tube> make_tubes(const SolarSystem& system, const Motion& motion, double radius_m,
+                             TimeInterval interval);
+std::vector<Tube> make_tubes(const SolarSystem& system, const FlightPath& path,
                              TimeInterval interval);
 
 // Returns a time no later than the first millisecond at which the tubes overlap, or nothing if

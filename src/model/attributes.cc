@@ -1,13 +1,19 @@
 #include "model/attributes.h"
 
 #include "common/check.h"
+#include "model/version.h"
 
 namespace subspace {
+
+PlanLegs::PlanLegs(const v1::FlightPlan& plan) {
+  if (plan.legs_size() > 0) legs_ = std::make_unique<std::vector<Motion>>(decode_legs(plan));
+}
 
 Attributes::Attributes(const v1::VesselAttributes& message)
     : encoded_(message.SerializeAsString()),
       owner_(message.owner_id()),
       host_(message.host_id()),
+      legs_(message.flight_plan()),
       has_visitors_(!message.occupied_ports().empty()) {}
 
 AttributesPtr Attributes::parse(std::string_view encoded) {

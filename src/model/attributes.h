@@ -1,13 +1,29 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
+#include "orbit/motion.h"
 #include "subspace/v1/vessel.pb.h"
 
 namespace subspace {
+
+// The legs of a flight plan, in the space of one pointer.
+class PlanLegs {
+ public:
+  PlanLegs() = default;
+  explicit PlanLegs(const v1::FlightPlan& plan);
+
+  std::span<const Motion> get_legs() const { return legs_ ? *legs_ : std::span<const Motion>(); }
+
+ private:
+  // Null without legs.
+  std::unique_ptr<const std::vector<Motion>> legs_;
+};
 
 // The part of a version that only events change, shared by all updates up to the next event. It is
 // held encoded, which is several times smaller than the message and is what clients are sent.
@@ -25,11 +41,13 @@ class Attributes {
   VesselId get_host() const { return host_; }
   bool is_docked() const { return host_ != VesselId(); }
   bool has_visitors() const { return has_visitors_; }
+  std::span<const Motion> get_legs() const { return legs_.get_legs(); }
 
  private:
   std::string encoded_;
   PlayerId owner_;
   VesselId host_;
+  PlanLegs legs_;
   bool has_visitors_;
 };
 

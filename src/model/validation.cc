@@ -6,7 +6,7 @@
 
 #include "model/protocol.h"
 #include "model/vessel_update.h"
-#include "orbit/propagation.h"
+#include "orbit/trajectory.h"
 
 namespace subspace {
 namespace {
@@ -112,6 +112,36 @@ Refusal RequestValidator::check_goods_removal(const auto& request) const {
   return check_goods(request.goods(), std::max(settings_.max_goods_per_vessel(), default_count));
 }
 
+Refusal RequestValidator::check_flight_plan(const auto& write, int64_t stamp) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_limit("leg count", write.flight_plan().legs_size(),
+                                         "max_flight_plan_legs", settings_.max_flight_plan_legs()));
+  Motion previous = decode_motion(write.state().motion(), UniverseTime(stamp));
+  for (int index = 0; const Motion& leg : decode_legs(write.flight_plan())) {
+    if (const Refusal refusal = check_leg(previous, leg))
+      return make_error(refusal->code(), "flight_plan.legs[{}]: {}", index, refusal->message());
+    previous = leg;
+    ++index;
+  }
+  return std::nullopt;
+}
+
+Refusal RequestValidator::check_leg(const Motion& previous, const Motion& leg) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_time("start_time", leg.epoch.value));
+  if (leg.epoch <= previous.epoch) {
+    return make_error(v1::INVALID_ARGUMENT,
+                      "start_time {} is not after the previous state's time {}", leg.epoch,
+                      previous.epoch);
+  }
+  if (leg.thrust_um_s2 != Motion().thrust_um_s2)
+    return make_error(v1::INVALID_ARGUMENT, "the thrust of a leg must be zero");
+  if (const UniverseTime crash_time = predict_crash_time(solar_system_, previous);
+      crash_time < leg.epoch) {
+    return make_error(v1::INVALID_ARGUMENT, "start_time {} is after the vessel crashes at time {}",
+                      leg.epoch, crash_time);
+  }
+  return check_motion(leg);
+}
+
 Refusal RequestValidator::check_request(const v1::Request& request) const {
   SUBSPACE_RETURN_IF_REFUSED(check_id("request_id", request.request_id()));
   switch (request.kind_case()) {
@@ -175,7 +205,9 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
 Refusal RequestValidator::check_write(const v1::Request& request) const {
   switch (request.kind_case()) {
     case v1::Request::kUpdate:
-      return check_update({request.request_id(), decode_update(request.update())});
+      SUBSPACE_RETURN_IF_REFUSED(
+          check_update({request.request_id(), decode_update(request.update())}));
+      return check_flight_plan(request.update(), request.update().stamp());
     case v1::Request::kLaunch:
       return check_new_vessel(request.launch().vessel(), request.launch().stamp());
     case v1::Request::kChangeDefinition:
@@ -185,6 +217,7 @@ Refusal RequestValidator::check_write(const v1::Request& request) const {
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.separate().vessel_id()));
       SUBSPACE_RETURN_IF_REFUSED(
           check_state(request.separate().state(), request.separate().stamp()));
+      SUBSPACE_RETURN_IF_REFUSED(check_flight_plan(request.separate(), request.separate().stamp()));
       return check_new_vessel(request.separate().part(), request.separate().stamp());
     case v1::Request::kRemove:
       return check_id("vessel_id", request.remove().vessel_id());
@@ -372,6 +405,7 @@ Refusal RequestValidator::check_new_vessel(const v1::NewVessel& vessel, int64_t 
   SUBSPACE_RETURN_IF_REFUSED(
       check_range("kind", vessel.kind(), v1::VesselKind_MIN, v1::VesselKind_MAX));
   SUBSPACE_RETURN_IF_REFUSED(check_state(vessel.state(), stamp));
+  SUBSPACE_RETURN_IF_REFUSED(check_flight_plan(vessel, stamp));
   SUBSPACE_RETURN_IF_REFUSED(check_definition(vessel.definition()));
   SUBSPACE_RETURN_IF_REFUSED(check_goods(vessel.cargo()));
   SUBSPACE_RETURN_IF_REFUSED(

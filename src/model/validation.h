@@ -45,6 +45,9 @@ class RequestValidator {
   Refusal check_motion(const Motion& motion) const;
   Refusal check_state(const Motion& motion, std::string_view payload) const;
   Refusal check_state(const v1::VesselState& state, int64_t stamp) const;
+  // The state of `write` is valid.
+  Refusal check_flight_plan(const auto& write, int64_t stamp) const;
+  Refusal check_leg(const Motion& previous, const Motion& leg) const;
   Refusal check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const;
   Refusal check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods,
                       std::optional<uint32_t> max_count = {}) const;

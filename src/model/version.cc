@@ -31,6 +31,30 @@ void encode_motion(const Motion& motion, v1::Motion& message) {
   message.set_az_um_s2(motion.thrust_um_s2[2]);
 }
 
+std::vector<Motion> decode_legs(const v1::FlightPlan& plan) {
+  std::vector<Motion> legs;
+  legs.reserve(plan.legs_size());
+  for (const v1::Leg& leg : plan.legs())
+    legs.push_back(decode_motion(leg.motion(), UniverseTime(leg.start_time())));
+  return legs;
+}
+
+v1::FlightPlan encode_legs(std::span<const Motion> legs) {
+  v1::FlightPlan plan;
+  for (const Motion& motion : legs) {
+    v1::Leg& leg = *plan.add_legs();
+    leg.set_start_time(motion.epoch.value);
+    encode_motion(motion, *leg.mutable_motion());
+  }
+  return plan;
+}
+
+Motion decode_motion_at(const v1::VesselVersion& message, UniverseTime time) {
+  const Motion motion = decode_motion(message.state().motion(),
+                                      UniverseTime(message.stamp() - message.state_age_ms()));
+  return FlightPath{motion, decode_legs(message.attributes().flight_plan())}.get_motion(time);
+}
+
 Version decode_version(const v1::VesselVersion& message) {
   const UniverseTime stamp(message.stamp());
   return {.vessel = VesselId(message.vessel_id()),

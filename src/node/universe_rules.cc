@@ -41,6 +41,7 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(max_definition_bytes, 0, kMaxClientFrameBytes * 3 / 4),
       SUBSPACE_RANGE(max_name_bytes, 1, 1024),
       SUBSPACE_RANGE(lead_limit_ms, -1, kMaxIntervalMs),
+      SUBSPACE_RANGE(max_flight_plan_legs, 0, 64),
       SUBSPACE_RANGE(view_radius_m, 1, 100'000'000),
       SUBSPACE_RANGE(max_view_size, 1, 4096),
       SUBSPACE_RANGE(max_view_warp_rate, 1, 1000),
@@ -77,7 +78,9 @@ Status check_good_allowances(const v1::Settings& settings) {
 }
 
 // A frame past the limit disconnects its reader, so whatever players write must stay below it.
-Status check_frame_sizes(const v1::Settings& settings) {
+Status check_frame_sizes(v1::Settings settings) {
+  // Settings that an earlier release accepted must open. The margin below covers the default.
+  if (!settings.has_max_flight_plan_legs()) settings.set_max_flight_plan_legs(0);
   const auto version_bytes = static_cast<double>(get_max_version_bytes(settings));
   const double view_size =
       2.0 + settings.max_view_size() + settings.max_port_count() + settings.max_tracked_vessels();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/reply.h"
+#include "model/version.h"
 #include "operations/reply_collector.h"
 
 namespace subspace {
@@ -114,7 +115,7 @@ void OperatorReads::list_versions(const v1::ListVersions& request, ReplyCallback
     // continues here until it has an event, because a client stops at an empty page.
     auto& versions = *page.mutable_operator_result()->mutable_versions();
     if (listing.events_only() && !versions.empty() &&
-        versions.rbegin()->write_kind() == v1::WRITE_KIND_UPDATE) {
+        is_update_kind(versions.rbegin()->write_kind())) {
       listing.set_after_sequence(versions.rbegin()->sequence());
       versions.RemoveLast();
       if (versions.empty()) return list_versions(listing, std::move(on_reply));
@@ -138,7 +139,7 @@ void OperatorReads::add_real_times(v1::Reply page, ReplyCallback on_reply) {
     auto converted = reply.operator_result().versions().begin();
     for (v1::VesselVersion& version : *page.mutable_operator_result()->mutable_versions()) {
       const int64_t real_time_ms = (converted++)->real_time_ms();
-      if (version.write_kind() != v1::WRITE_KIND_UPDATE) version.set_real_time_ms(real_time_ms);
+      if (!is_update_kind(version.write_kind())) version.set_real_time_ms(real_time_ms);
     }
     on_reply(page);
   };

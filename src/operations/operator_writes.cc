@@ -77,6 +77,9 @@ ReplyCallback reply_after_median_update(ShardClient& shards, ReplyCallback on_re
 
 void move_to_host(const v1::VesselVersion& host, v1::VesselVersion& visitor) {
   *visitor.mutable_state()->mutable_motion() = host.state().motion();
+  visitor.mutable_attributes()->clear_flight_plan();
+  if (host.attributes().has_flight_plan())
+    *visitor.mutable_attributes()->mutable_flight_plan() = host.attributes().flight_plan();
   visitor.set_stamp(std::max(visitor.stamp(), host.stamp()));
   visitor.set_state_age_ms(visitor.stamp() - host.stamp() + host.state_age_ms());
 }

@@ -134,6 +134,11 @@ std::optional<double> Conic::find_ascent_time(double radius) const {
   return std::max(crossing - get_time_since_periapsis(radius_, eta_), 0.);
 }
 
+double Conic::get_time_to_periapsis() const {
+  const double elapsed_s = get_time_since_periapsis(radius_, eta_);
+  return elapsed_s <= 0 ? -elapsed_s : get_period_s() - elapsed_s;
+}
+
 Vector3 Conic::get_eccentricity_vector() const {
   return cross(initial_.velocity, get_angular_momentum()) * (1 / mu_) -
          initial_.position * (1 / radius_);

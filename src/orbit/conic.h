@@ -20,6 +20,8 @@ class Conic {
   std::optional<double> find_descent_time(double radius) const;
   // The first time at which the distance from the centre is at least `radius` and not decreasing.
   std::optional<double> find_ascent_time(double radius) const;
+  // Infinite on an open orbit that has passed it.
+  double get_time_to_periapsis() const;
 
   const StateVector& get_initial_state() const { return initial_; }
   Vector3 get_angular_momentum() const { return cross(initial_.position, initial_.velocity); }

@@ -48,6 +48,8 @@ struct Rules {
   bool stamps_trades_at_carrier_read = version >= 3;
   bool tolerates_lowered_limits = version >= 3;
   bool tracks_former_clients = version >= 3;
+
+  bool stores_flight_plans = version >= 4;
 };
 
 }  // namespace subspace

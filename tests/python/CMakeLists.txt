@@ -3,7 +3,7 @@ if(SUBSPACE_SANITIZERS)
   return()
 endif()
 
-foreach(source IN ITEMS locate_motions.cc print_differences.cc
+foreach(source IN ITEMS locate_motions.cc plan_flights.cc print_differences.cc
     ${PROJECT_SOURCE_DIR}/examples/cpp/first_flight.cc)
   cmake_path(GET source STEM program)
   add_executable(${program} ${source})

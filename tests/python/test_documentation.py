@@ -7,7 +7,9 @@ from subspace import messages as v1
 
 
 @pytest.mark.parametrize(
-    "example", ["python/first_flight.py", "cpp/first_flight.cc", "cpp/CMakeLists.txt"])
+    "example",
+    ["python/first_flight.py", "python/moon_flight.py",
+     "cpp/first_flight.cc", "cpp/CMakeLists.txt"])
 def test_tutorial_shows_the_code_that_runs(example):
     tutorial = (REPOSITORY / "docs/client-tutorial.md").read_text()
     code_blocks = [block.partition("\n")[2] for block in tutorial.split("```")[1::2]]

@@ -58,6 +58,7 @@ Write make_state_write(const RequestSource& source, const Vessel& vessel) {
   const UniverseTime stamp = generate_stamp(source);
   write.set_stamp(stamp.value);
   *write.mutable_state() = source.world.generate_state(vessel.site_index, stamp);
+  source.world.add_flight_plan(vessel.site_index, stamp, write);
   return write;
 }
 

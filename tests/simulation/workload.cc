@@ -112,6 +112,8 @@ v1::CreateVessels Workload::generate_vessels() {
     vessel.set_owner_id(random_.generate_below(config.player_count));
     *vessel.mutable_vessel() = world_.generate_vessel(world_.choose_site(), stamp);
     vessel.mutable_vessel()->set_kind(v1::VESSEL_KIND_STATION);
+    // An invalid plan would fail the whole import.
+    vessel.mutable_vessel()->clear_flight_plan();
   }
   return request;
 }

@@ -1,6 +1,7 @@
 #include "simulation/world.h"
 
 #include "client/requests.h"
+#include "model/version.h"
 #include "orbit/elements.h"
 #include "orbit/frames.h"
 #include "simulation/random_choice.h"
@@ -61,7 +62,10 @@ void perturb_velocity(SeededRandom& random, StateVector& state) {
 }  // namespace
 
 World::World(const RunConfig& config, SeededRandom& random)
-    : config_(config), random_(random), sites_(generate_sites(config, random)) {}
+    : config_(config),
+      random_(random),
+      sites_(generate_sites(config, random)),
+      plan_probability_(choose_value(random, {0.0, 0.03, 0.3, 0.9})) {}
 
 void World::record_version(const v1::VesselVersion& version) {
   Vessel& vessel = find_or_add_vessel(VesselId(version.vessel_id()));
@@ -183,11 +187,24 @@ v1::VesselState World::generate_state(size_t site_index, UniverseTime stamp) {
   return state;
 }
 
+v1::FlightPlan World::generate_flight_plan(size_t site_index, UniverseTime stamp) {
+  std::vector<Motion> legs;
+  for (uint64_t count = random_.generate_below(4); count > 0; --count) {
+    stamp = stamp + choose_value<Milliseconds>(random_, {1ms, 300ms, 2s, 2s, 6s, 20s, 1h});
+    const v1::VesselState state =
+        generate_state(random_.generate_bool(0.6) ? site_index : choose_site(), stamp);
+    legs.emplace_back(decode_motion(state.motion(), stamp)).thrust_um_s2 = {};
+  }
+  if (random_.generate_bool(0.02)) std::ranges::reverse(legs);
+  return encode_legs(legs);
+}
+
 v1::NewVessel World::generate_vessel(size_t site_index, UniverseTime stamp) {
   v1::NewVessel vessel;
   vessel.set_name(generate_name());
   vessel.set_kind(static_cast<v1::VesselKind>(random_.generate_below(v1::VesselKind_ARRAYSIZE)));
   *vessel.mutable_state() = generate_state(site_index, stamp);
+  add_flight_plan(site_index, stamp, vessel);
   if (random_.generate_bool(0.5)) vessel.set_definition(generate_definition());
   for (uint32_t good_id = 1; good_id <= kGoodCount; ++good_id) {
     if (random_.generate_bool(0.8))

@@ -65,6 +65,14 @@ class World {
   v1::Focus generate_focus();
   // Usually within docking range of the site; sometimes far off, burning, falling or escaping.
   v1::VesselState generate_state(size_t site_index, UniverseTime stamp);
+  // Sometimes leaves the plan of `write` to the SDK.
+  void add_flight_plan(size_t site_index, UniverseTime stamp, auto& write) {
+    if (random_.generate_bool(plan_probability_)) {
+      *write.mutable_flight_plan() = generate_flight_plan(site_index, stamp);
+    } else if (random_.generate_bool(0.5)) {
+      write.mutable_flight_plan();
+    }
+  }
   v1::NewVessel generate_vessel(size_t site_index, UniverseTime stamp);
   v1::AccessPolicy generate_access();
   v1::Offer generate_offer(uint32_t offer_id, bool is_station);
@@ -75,11 +83,14 @@ class World {
   size_t find_site(const v1::Motion& motion) const;
   Vessel& find_or_add_vessel(VesselId id);
   v1::Grant generate_grant();
+  // Most legs start within seconds, at any site.
+  v1::FlightPlan generate_flight_plan(size_t site_index, UniverseTime stamp);
 
   const RunConfig& config_;
   SeededRandom& random_;
   // Each is an orbit or a surface point. No two have the same body and is_landed.
   std::vector<Motion> sites_;
+  double plan_probability_;
   std::map<VesselId, Vessel> vessels_;
   std::deque<Removal> removals_;
   UniverseTime cleanup_floor_;

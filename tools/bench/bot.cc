@@ -99,6 +99,8 @@ void Bot::log_in(MonotonicTime time) {
   ClientOptions options =
       session_.get_environment().access.make_bot_options(session_.get_player_id()).value();
   options.observer = this;
+  // Only a scenario's plan_flight actions have plans.
+  options.plans_flights = false;
   // A client without redirects keeps to its first choice, and those of a site should share scenes.
   if (!options.follows_redirects) {
     const size_t site_rank = session_.get_bot().site_index / session_.get_plan().part.count;
@@ -187,6 +189,8 @@ void Bot::run_action(Action action, MonotonicTime time) {
       return vessel_actions_.dock_at_station(time);
     case Action::kTrade:
       return vessel_actions_.trade_at_station(time);
+    case Action::kPlanFlight:
+      return vessel_actions_.launch_planned_vessel(time);
     case Action::kChangeDefinition:
       return vessel_actions_.change_definition(time);
     case Action::kGetDefinition:

@@ -33,11 +33,12 @@ enum class Action {
   kChat,
   kSync,
   kLogin,
+  kPlanFlight,
   kCount
 };
 inline constexpr EnumNames<Action> kActionNames{
-    "launch",         "remove",       "dock", "trade", "change_definition",
-    "get_definition", "change_focus", "chat", "sync",  "login"};
+    "launch",       "remove", "dock", "trade", "change_definition", "get_definition",
+    "change_focus", "chat",   "sync", "login", "plan_flight"};
 
 enum class ChannelKind { kGlobal, kRegional, kGroup, kDirect, kCount };
 inline constexpr EnumNames<ChannelKind> kChannelKindNames{"global", "regional", "group", "direct"};

@@ -1,12 +1,14 @@
 #include "bench/vessel_actions.h"
 
 #include "bench/vessels.h"
+#include "model/version.h"
 
 namespace subspace::bench {
 namespace {
 
 constexpr Duration kSeparationInterval = 2s;
 constexpr Duration kDockedDuration = 1s;
+constexpr Duration kReplanningInterval = 5s;
 
 template <typename Message>
 Message make_pair_request(VesselId visitor, VesselId host) {
@@ -37,6 +39,46 @@ void VesselActions::launch_vessel(MonotonicTime time) {
                           schedule_separation(VesselId(reply.write().vessel_id()), motion,
                                               session_.get_cohort().debris_per_launch);
                         });
+}
+
+v1::FlightPlan VesselActions::draw_flight_plan(UniverseTime stamp) {
+  std::vector<Motion> legs;
+  for (const Milliseconds delay : {3s, 20s}) {
+    const Site& site = session_.get_plan().sites[draw_station_index()];
+    legs.push_back(draw_launch_motion(site, stamp + delay, session_.get_random()));
+  }
+  return encode_legs(legs);
+}
+
+void VesselActions::launch_planned_vessel(MonotonicTime time) {
+  Random& random = session_.get_random();
+  const UniverseTime stamp = session_.get_client().get_stamp();
+  v1::Launch launch = draw_ship_launch(
+      get_universe(), draw_launch_motion(pilot_.get_site(), stamp, random), random);
+  *launch.mutable_vessel()->mutable_flight_plan() = draw_flight_plan(stamp);
+  session_.send_request(std::move(launch), time, [this](const v1::Reply& reply) {
+    if (reply.has_error()) return;
+    pilot_.schedule_when_ready(session_.get_time() + kReplanningInterval,
+                               std::bind_front(&VesselActions::replace_flight_plan, this,
+                                               VesselId(reply.write().vessel_id()), 2));
+  });
+}
+
+void VesselActions::replace_flight_plan(VesselId vessel, uint32_t remaining_count,
+                                        MonotonicTime time) {
+  if (remaining_count == 0) return removable_vessels_.push_back(vessel);
+  const UniverseTime stamp = session_.get_client().get_stamp();
+  v1::Update update;
+  update.set_vessel_id(vessel.value);
+  update.set_stamp(stamp.value);
+  *update.mutable_state() =
+      make_vessel_state(draw_launch_motion(pilot_.get_site(), stamp, session_.get_random()));
+  *update.mutable_flight_plan() = draw_flight_plan(stamp);
+  session_.send_request(std::move(update), time, [=, this](const v1::Reply&) {
+    pilot_.schedule_when_ready(
+        session_.get_time() + kReplanningInterval,
+        std::bind_front(&VesselActions::replace_flight_plan, this, vessel, remaining_count - 1));
+  });
 }
 
 void VesselActions::schedule_separation(VesselId parent, const Motion& motion,

@@ -17,6 +17,8 @@ class VesselActions {
 
   // The new vessel sheds debris while it drifts away from the pilot's site.
   void launch_vessel(MonotonicTime time);
+  // The new vessel's flight plan takes it to two stations, and is replaced twice on the way.
+  void launch_planned_vessel(MonotonicTime time);
   // Removes the oldest vessel that the bot owns besides its ship.
   void remove_oldest_vessel(MonotonicTime time);
   // Both launch a visitor beside a station, and remove it afterwards.
@@ -36,6 +38,8 @@ class VesselActions {
 
   const UniverseSpec& get_universe() const { return session_.get_plan().scenario.universe; }
   size_t draw_station_index();
+  v1::FlightPlan draw_flight_plan(UniverseTime stamp);
+  void replace_flight_plan(VesselId vessel, uint32_t remaining_count, MonotonicTime time);
   void schedule_separation(VesselId parent, const Motion& motion, uint32_t debris_count);
   void shed_debris(VesselId parent, Motion motion, uint32_t debris_count, MonotonicTime time);
   void remove_visitor(Visit visit, MonotonicTime time);

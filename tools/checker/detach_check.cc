@@ -70,7 +70,7 @@ void check_detach_position(const Run& run, const Version& detach, uint64_t host_
   if (write == nullptr || !write->is_acknowledged()) return;
   const Read read{
       .time = detach.stamp, .received_at = write->acknowledged_at, .barrier = write->sent_at};
-  const Location visitor = run.propagator.locate(*detach.motion, detach.state_time, detach.stamp);
+  const Location visitor = run.locate_version(detach, detach.stamp);
   const std::vector<Location> hosts = locate_host(run, host_id, read);
   if (hosts.empty() || visitor.is_ambiguous || visitor.is_crashed) return;
   findings.add_count("detaches");

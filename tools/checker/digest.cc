@@ -52,6 +52,11 @@ Motion to_motion(const v1::Motion& motion) {
           .is_landed = motion.is_landed()};
 }
 
+bool are_plans_equal(const v1::FlightPlan* first, const v1::FlightPlan* second) {
+  if (first == nullptr || second == nullptr) return first == second;
+  return first->SerializeAsString() == second->SerializeAsString();
+}
+
 uint32_t hash_state(const v1::VesselState& state, Form form) {
   const uint64_t payload_hash = form == Form::kOriginal
                                     ? hash_bytes(state.payload())
@@ -98,7 +103,9 @@ VersionDigest make_digest(const v1::VesselVersion& version, Form form) {
   VersionDigest digest{.vessel_id = version.vessel_id(),
                        .sequence = version.sequence(),
                        .stamp = version.stamp(),
-                       .kind = version.write_kind(),
+                       .kind = version.write_kind() == v1::WRITE_KIND_PLAN_UPDATE
+                                   ? v1::WRITE_KIND_UPDATE
+                                   : version.write_kind(),
                        .state_hash = hash_state(version.state(), form)};
   if (version.has_attributes()) digest.attributes_hash = hash_attributes(version.attributes());
   if (version.state_age_ms() != 0 || version.actor_id() != 0 || version.cluster_time() != 0 ||

@@ -27,6 +27,7 @@ struct VersionDigest {
   uint64_t vessel_id = 0;
   uint64_t sequence = 0;
   int64_t stamp = 0;
+  // Never WRITE_KIND_PLAN_UPDATE, which has the guarantees of any update.
   v1::WriteKind kind = v1::WRITE_KIND_UPDATE;
   uint32_t state_hash = 0;
   // Zero if the attributes were absent.
@@ -48,6 +49,12 @@ struct ChatDigest {
 enum class Form : uint8_t { kOriginal, kCompact };
 
 Motion to_motion(const v1::Motion& motion);
+// Null if the flight plan of `message` has no legs.
+const v1::FlightPlan* find_plan(const auto& message) {
+  return message.flight_plan().legs().empty() ? nullptr : &message.flight_plan();
+}
+// Either may be null.
+bool are_plans_equal(const v1::FlightPlan* first, const v1::FlightPlan* second);
 uint32_t hash_state(const v1::VesselState& state, Form form);
 uint32_t hash_attributes(const v1::VesselAttributes& attributes);
 uint32_t hash_text(std::string_view text);

@@ -114,9 +114,12 @@ void check_unchanged_fields(const Vessel& vessel, const Version& event,
                          event.kind == v1::WRITE_KIND_DETACH ||
                          (event.kind == v1::WRITE_KIND_UNDOCK && before.host_id() != 0);
   if (!has_state && previous != nullptr &&
-      (previous->state_hash != event.state_hash || previous->state_time != event.state_time)) {
+      (previous->state_hash != event.state_hash || previous->state_time != event.state_time ||
+       !are_plans_equal(previous->plan, event.plan))) {
     findings.report(kDurable, "{} does not repeat the previous state", describe(event));
   }
+  if (has_state && event.kind != v1::WRITE_KIND_SEPARATE && event.plan != nullptr)
+    findings.report(kWriteRules, "{} leaves its host with a flight plan", describe(event));
   if ((before.name() != after.name() && event.kind != v1::WRITE_KIND_RENAME) ||
       before.port_count() != after.port_count() ||
       (before.owner_id() != after.owner_id() && event.kind != v1::WRITE_KIND_TRANSFER_OWNERSHIP) ||
@@ -125,6 +128,19 @@ void check_unchanged_fields(const Vessel& vessel, const Version& event,
     findings.report(kDurable, "{} changes unrelated attributes, from {{{}}} to {{{}}}",
                     describe(event), before.ShortDebugString(), after.ShortDebugString());
   }
+}
+
+void check_plan_update(const Run& run, const Vessel& vessel, const Version& update,
+                       Findings& findings) {
+  const v1::VesselAttributes* before = run.find_previous_attributes(vessel, update);
+  if (before == nullptr) return;
+  findings.add_count("plan_updates");
+  const auto encode_without_plan = [](v1::VesselAttributes attributes) {
+    attributes.clear_flight_plan();
+    return attributes.SerializeAsString();
+  };
+  if (encode_without_plan(*before) != encode_without_plan(update.message->attributes()))
+    findings.report(kDurable, "{} changes more attributes than the flight plan", describe(update));
 }
 
 // An operator's write has the latest of the newest stamps of the vessels that it names.
@@ -184,6 +200,8 @@ void check_events(const Run& run, const Vessel& vessel, Findings& findings) {
       findings.report(kDurable, "{} changes the attributes of sequence {}", describe(version),
                       last_whole->sequence);
     }
+    if (last_whole == &version && version.message->write_kind() == v1::WRITE_KIND_PLAN_UPDATE)
+      check_plan_update(run, vessel, version, findings);
     if (!version.is_event()) continue;
     if (version.is_paired()) check_partner(run, vessel, version, findings);
     if (const v1::VesselAttributes* before = run.find_previous_attributes(vessel, version)) {

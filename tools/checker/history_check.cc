@@ -32,8 +32,8 @@ std::optional<std::string> find_bound_violation(const Run& run, const Version& k
   for (const int64_t offset : std::array<int64_t, 5>{0, 5000, 5001, duration / 2, duration - 1}) {
     const int64_t time = dropped.stamp + offset;
     if (offset < 0 || offset >= duration || time < run.cleanup_floor) continue;
-    const Location exact = run.propagator.locate(*dropped.motion, dropped.state_time, time);
-    const Location thinned = run.propagator.locate(*keyframe.motion, keyframe.state_time, time);
+    const Location exact = run.locate_version(dropped, time);
+    const Location thinned = run.locate_version(keyframe, time);
     if (exact.is_ambiguous || thinned.is_ambiguous) continue;
     findings.add_count("thinned_states");
     const double margin = exact.error_m + thinned.error_m;

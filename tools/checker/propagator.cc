@@ -53,6 +53,15 @@ double get_max_thrust_offset(const Motion& motion, double seconds) {
          (kThrustSeconds / 2 + seconds);
 }
 
+std::vector<int64_t> list_leg_times(const v1::FlightPlan* plan, int64_t after, int64_t until) {
+  std::vector<int64_t> times;
+  if (plan == nullptr) return times;
+  for (const v1::Leg& leg : plan->legs()) {
+    if (leg.start_time() > after && leg.start_time() <= until) times.push_back(leg.start_time());
+  }
+  return times;
+}
+
 Location Propagator::locate(const Motion& motion, int64_t state_time, int64_t time) const {
   if (!has_body(motion.body_id) || time < state_time) return {.is_ambiguous = true};
   const Body& body = get_body(motion.body_id);
@@ -87,6 +96,15 @@ Location Propagator::locate(const Motion& motion, int64_t state_time, int64_t ti
   }
   location.is_ambiguous |= std::abs(elapsed_ms - event_ms) <= 2;
   return location;
+}
+
+Location Propagator::locate(const Motion& motion, int64_t state_time, const v1::FlightPlan* plan,
+                            int64_t time) const {
+  for (int index = plan == nullptr ? 0 : plan->legs_size(); index-- > 0;) {
+    const v1::Leg& leg = plan->legs(index);
+    if (leg.start_time() <= time) return locate(to_motion(leg.motion()), leg.start_time(), time);
+  }
+  return locate(motion, state_time, time);
 }
 
 StateVector Propagator::locate_body(const Body& body, int64_t time) const {

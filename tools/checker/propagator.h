@@ -25,6 +25,9 @@ inline constexpr int64_t kThrustDurationMs = 5'000;
 // added velocity over `seconds`.
 double get_max_thrust_offset(const Motion& motion, double seconds);
 
+// The times in (`after`, `until`] at which a leg of `plan`, which may be null, starts.
+std::vector<int64_t> list_leg_times(const v1::FlightPlan* plan, int64_t after, int64_t until);
+
 // The propagation rules of docs/orbits.md.
 class Propagator {
  public:
@@ -32,6 +35,9 @@ class Propagator {
 
   // `motion` is the state at `state_time`, which is at most `time`.
   Location locate(const Motion& motion, int64_t state_time, int64_t time) const;
+  // The same with the legs of `plan`, which may be null.
+  Location locate(const Motion& motion, int64_t state_time, const v1::FlightPlan* plan,
+                  int64_t time) const;
   // The same point, relative to another body.
   Location convert_to_frame(Location location, uint16_t body_id, int64_t time) const;
   // Whether `location` is in the outer tenth of the sphere of influence between its body and

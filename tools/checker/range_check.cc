@@ -9,7 +9,7 @@ namespace {
 // Everywhere that the vessel of `event` may have been when `write` was decided; empty if unknown.
 std::vector<Location> locate_party(const Run& run, const Version& event, const Outcome* write) {
   if (event.kind == v1::WRITE_KIND_DOCK || event.host_id == 0) {
-    return {run.propagator.locate(*event.motion, event.state_time, event.stamp)};
+    return {run.locate_version(event, event.stamp)};
   }
   if (write == nullptr) return {};
   const Read read{

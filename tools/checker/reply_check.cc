@@ -10,8 +10,8 @@ void check_derived_state(const Run& run, const v1::VesselRecord& record, const R
   const v1::VesselVersion& version = record.version();
   if (version.attributes().host_id() != 0) return;
   const Motion written = to_motion(version.state().motion());
-  const Location expected =
-      run.propagator.locate(written, version.stamp() - version.state_age_ms(), record.time());
+  const Location expected = run.propagator.locate(written, version.stamp() - version.state_age_ms(),
+                                                  find_plan(version.attributes()), record.time());
   // Beyond this distance, docs/guarantees.md omits the motion.
   constexpr double kMaxDistanceMetres = 4.6e15;
   const bool may_omit_motion =
@@ -57,17 +57,24 @@ std::optional<uint16_t> find_central_body(const Run& run, const Version& version
   earliest.time -= std::exchange(earliest.lag_ms, 0);
   earliest.time = std::max(earliest.time, version.stamp);
   std::vector bounds{earliest, read};
+  const auto add_leg_bounds = [&](const Version& planned) {
+    for (const int64_t time : list_leg_times(planned.plan, earliest.time, read.time)) {
+      bounds.emplace_back(earliest).time = time - 1;
+      bounds.emplace_back(earliest).time = time;
+    }
+  };
+  add_leg_bounds(version);
   // A host that is written beyond a sphere of influence has that body only at its stamp.
   if (const Vessel* host = version.host_id != 0 ? run.find_vessel(version.host_id) : nullptr) {
     for (const Version& candidate : find_candidates(run, *host, read).versions) {
       if (candidate.stamp > earliest.time) bounds.emplace_back(earliest).time = candidate.stamp;
+      add_leg_bounds(candidate);
     }
   }
   for (const Read& bound : bounds) {
-    const std::vector<Location> found =
-        version.host_id != 0
-            ? locate_host(run, version.host_id, bound)
-            : std::vector{run.propagator.locate(*version.motion, version.state_time, bound.time)};
+    const std::vector<Location> found = version.host_id != 0
+                                            ? locate_host(run, version.host_id, bound)
+                                            : std::vector{run.locate_version(version, bound.time)};
     if (found.empty()) return std::nullopt;
     locations.insert(locations.end(), found.begin(), found.end());
   }

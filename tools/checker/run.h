@@ -85,6 +85,8 @@ struct Version : VersionDigest {
   // Each of these is null if it is unknown.
   const Outcome* write = nullptr;
   const Motion* motion = nullptr;
+  // Known whenever `motion` is, and null without legs.
+  const v1::FlightPlan* plan = nullptr;
   // This version if it is a retained event, or else the last one before it that was read whole.
   const v1::VesselVersion* message = nullptr;
 };
@@ -172,6 +174,7 @@ struct StreamStorage {
   StableVector<SentRequest> requests;
   StableVector<v1::VesselVersion> messages;
   StableVector<Motion> motions;
+  std::deque<v1::FlightPlan> plans;
 };
 
 struct Run {
@@ -179,6 +182,10 @@ struct Run {
 
   Vessel& get_or_add_vessel(uint64_t vessel_id);
   const Vessel* find_vessel(uint64_t vessel_id) const;
+  // Requires version.motion, and ignores any host.
+  Location locate_version(const Version& version, int64_t time) const {
+    return propagator.locate(*version.motion, version.state_time, version.plan, time);
+  }
   // The attributes just before `version`, an element of vessel.versions. Null if they are unknown.
   const v1::VesselAttributes* find_previous_attributes(const Vessel& vessel,
                                                        const Version& version) const;

@@ -15,7 +15,8 @@ std::optional<Envelope> find_history_envelope(const Run& run, const Vessel& vess
     const Version& version = vessel.versions[index];
     if (vessel.has_gap_before(index)) return std::nullopt;
     if (version.is_removal()) continue;
-    if (version.motion == nullptr || version.host_id != 0) return std::nullopt;
+    if (version.motion == nullptr || version.host_id != 0 || version.plan != nullptr)
+      return std::nullopt;
     const std::optional<Envelope> envelope = run.propagator.find_envelope(*version.motion);
     if (!envelope || (result && result->body_id != envelope->body_id)) return std::nullopt;
     result = result ? result->compute_union(*envelope) : *envelope;

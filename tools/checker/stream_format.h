@@ -55,6 +55,10 @@ inline constexpr uint64_t kVersionHasAttributes = 1;
 inline constexpr uint64_t kVersionHasEventHash = 2;
 inline constexpr int kVersionKindShift = 2;
 
+// The flags of an update. With a plan, a v1::FlightPlan follows its motion.
+inline constexpr uint64_t kUpdateIsLanded = 1;
+inline constexpr uint64_t kUpdateHasPlan = 2;
+
 // Wraps around, so that any two times have a difference.
 inline int64_t subtract_wrapping(int64_t left, int64_t right) {
   return static_cast<int64_t>(static_cast<uint64_t>(left) - static_cast<uint64_t>(right));

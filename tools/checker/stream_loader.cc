@@ -30,6 +30,7 @@ class StreamLoader final : public StreamVisitor {
     if (sent == nullptr) return;
     sent->is_update = true;
     sent->content = update;
+    if (update.plan != nullptr) sent->content.plan = &storage_.plans.emplace_back(*update.plan);
     run_.get_or_add_vessel(update.vessel_id).updates.push_back(sent);
   }
 
@@ -243,6 +244,7 @@ class StreamLoader final : public StreamVisitor {
       Version& version = add_retained_version(make_digest(message, Form::kCompact));
       version.message = &storage_.messages.emplace_back(message);
       version.motion = &storage_.motions.emplace_back(to_motion(message.state().motion()));
+      version.plan = find_plan(version.message->attributes());
       version.state_time = message.stamp() - message.state_age_ms();
       version.is_first_in_page = &message == &result.versions(0);
       if (result.has_more_versions()) continue;

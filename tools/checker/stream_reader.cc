@@ -73,7 +73,8 @@ class EntryDecoder {
                           .expected_sequence = input_.read_varint(),
                           .state_hash = input_.read_big_endian<uint32_t>()};
     update.motion.body_id = static_cast<uint16_t>(input_.read_varint());
-    update.motion.is_landed = input_.read_varint() != 0;
+    const uint64_t flags = input_.read_varint();
+    update.motion.is_landed = (flags & kUpdateIsLanded) != 0;
     for (int64_t& value : update.motion.position) value = input_.read_signed_varint();
     for (int64_t& value : update.motion.velocity) value = input_.read_signed_varint();
     for (int32_t& value : update.motion.thrust) {
@@ -81,6 +82,7 @@ class EntryDecoder {
     }
     Motion& previous = motions_[header_.connection_index];
     update.motion = previous = subtract_from(previous, update.motion);
+    if ((flags & kUpdateHasPlan) != 0) update.plan = &(plan_ = read_message<v1::FlightPlan>());
     return update;
   }
 
@@ -196,6 +198,7 @@ class EntryDecoder {
   std::vector<int64_t> universe_times_;
   // The motion of the last update of each connection.
   std::vector<Motion> motions_;
+  v1::FlightPlan plan_;
   int64_t retained_stamp_ = 0;
   RecordedFrame frame_;
 };

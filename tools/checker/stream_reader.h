@@ -23,6 +23,8 @@ struct RecordedUpdate {
   uint64_t expected_sequence = 0;
   uint32_t state_hash = 0;
   Motion motion;
+  // Null without legs. The reader's is valid during on_update() only.
+  const v1::FlightPlan* plan = nullptr;
 };
 
 // What a view owes: the values of a v1::ViewDegradation, or else the usual ones.

@@ -99,10 +99,13 @@ void StreamWriter::append_update(uint64_t request_id, const v1::Update& update,
   const Motion previous = std::exchange(connection.motion, to_motion(update.state().motion()));
   const Motion motion = subtract_from(previous, connection.motion);
   append_varint(buffer_, motion.body_id);
-  append_varint(buffer_, motion.is_landed ? 1 : 0);
+  const bool has_plan = !update.flight_plan().legs().empty();
+  append_varint(buffer_,
+                (motion.is_landed ? kUpdateIsLanded : 0) | (has_plan ? kUpdateHasPlan : 0));
   for (const int64_t value : motion.position) append_signed_varint(buffer_, value);
   for (const int64_t value : motion.velocity) append_signed_varint(buffer_, value);
   for (const int32_t value : motion.thrust) append_signed_varint(buffer_, value);
+  if (has_plan) append_message(update.flight_plan());
 }
 
 void StreamWriter::append_version(const v1::VesselVersion& version, int64_t base_time) {

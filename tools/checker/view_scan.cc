@@ -247,9 +247,7 @@ class ViewScan {
   void add_location(const Version& version, bool can_be_thinned, Presence& presence) const {
     const double tolerance_m = can_be_thinned ? run_.settings.position_tolerance_mm() / 1e3 : 0;
 
-    const auto locate_at = [&](int64_t time) {
-      return run_.propagator.locate(*version.motion, version.state_time, time);
-    };
+    const auto locate_at = [&](int64_t time) { return run_.locate_version(version, time); };
     Location location = locate_at(view_.read.time);
     location.error_m += tolerance_m;
     presence.is_unknown |= location.is_ambiguous;
@@ -258,6 +256,9 @@ class ViewScan {
         view_.read.time - view_.read.lag_ms <= version.state_time + kThrustDurationMs) {
       location.error_m += get_max_thrust_offset(*version.motion, get_lag_seconds());
     }
+    // So it may behind the start of a leg.
+    presence.is_unknown |=
+        !list_leg_times(version.plan, view_.read.time - view_.read.lag_ms, view_.read.time).empty();
     if (!is_landing() && (location.is_crashed || location.body_id != version.motion->body_id)) {
       const Location earlier = locate_at(view_.read.time - view_.read.lag_ms);
       presence.is_unknown |=

@@ -104,7 +104,7 @@ std::vector<Location> locate_host(const Run& run, uint64_t host_id, const Read& 
   std::vector<Location> locations;
   for (const Version& version : candidates.versions) {
     if (candidates.has_gap || version.motion == nullptr) return {};
-    locations.push_back(run.propagator.locate(*version.motion, version.state_time, read.time));
+    locations.push_back(run.locate_version(version, read.time));
   }
   return locations;
 }

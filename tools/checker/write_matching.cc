@@ -65,7 +65,8 @@ bool matches_request(const Version& version, const SentRequest& sent) {
   switch (request.kind_case()) {
     case v1::Request::kSeparate:
       return version.stamp == request.separate().stamp() &&
-             version.state_hash == hash_state(request.separate().state(), Form::kCompact);
+             version.state_hash == hash_state(request.separate().state(), Form::kCompact) &&
+             are_plans_equal(version.plan, find_plan(request.separate()));
     case v1::Request::kChangeDefinition:
       return attributes.definition_hash() == request.change_definition().definition();
     case v1::Request::kTransferOwnership:
@@ -93,6 +94,7 @@ bool matches_creation(const Version& version, const Creation& creation) {
       creation.imported != nullptr ? creation.imported->owner_id() : creation.request->player_id;
   return version.stamp == creation.stamp && version.state_time == version.stamp &&
          version.state_hash == hash_state(initial.state(), Form::kCompact) &&
+         are_plans_equal(version.plan, find_plan(initial)) &&
          version.message->actor_id() == creation.request->player_id &&
          attributes.name() == initial.name() && attributes.kind() == initial.kind() &&
          attributes.port_count() == initial.port_count() &&
@@ -154,6 +156,7 @@ class WriteMatcher {
       if (update->sequence != 0) add_acknowledged_update(vessel, *update);
     }
     match_unknown_updates(vessel);
+    check_update_plans(vessel);
     match_unknown_events(vessel);
     merge_dropped_versions(vessel);
     derive_inherited_fields(vessel);
@@ -183,7 +186,9 @@ class WriteMatcher {
                      describe(*first.write), describe(*second.write));
   }
 
-  void set_state(Version& version, const v1::VesselState& state) {
+  void set_state(Version& version, const auto& write) {
+    const v1::VesselState& state = write.state();
+    version.plan = find_plan(write);
     version.state_hash = hash_state(state, Form::kCompact);
     version.state_time = version.stamp;
     version.motion = &run_.motions.emplace_back(to_motion(state.motion()));
@@ -227,7 +232,7 @@ class WriteMatcher {
       if (retained == nullptr) return;
       expected.stamp = retained->stamp;
     } else if (retained == nullptr) {
-      set_state(expected, creation.initial->state());
+      set_state(expected, *creation.initial);
     }
     add_acknowledged(vessel, expected,
                      [&](const Version& found) { return matches_creation(found, creation); });
@@ -241,7 +246,7 @@ class WriteMatcher {
       Version expected{{named[index], is_partner ? result.partner_sequence() : result.sequence(),
                         result.stamp(), *get_write_kind(sent.content)}};
       expected.write = &sent;
-      if (sent.content.has_separate()) set_state(expected, sent.content.separate().state());
+      if (sent.content.has_separate()) set_state(expected, sent.content.separate());
       if (!is_partner) expected.host_id = sent.content.dock().host_id();
       Vessel& vessel = run_.get_or_add_vessel(named[index]);
       if (expected.is_paired()) {
@@ -261,6 +266,7 @@ class WriteMatcher {
     expected.state_time = content.stamp;
     expected.write = &update;
     expected.motion = &content.motion;
+    expected.plan = content.plan;
     add_acknowledged(vessel, expected, [&](const Version& found) {
       return !found.is_event() && found.state_hash == content.state_hash;
     });
@@ -299,6 +305,17 @@ class WriteMatcher {
       update->sequence = version.sequence;
       version.write = update;
       version.motion = &update->content.motion;
+    }
+  }
+
+  void check_update_plans(const Vessel& vessel) {
+    for (const Version& version : vessel.versions) {
+      if (version.write != nullptr && version.write->is_update &&
+          !are_plans_equal(version.plan,
+                           static_cast<const SentUpdate*>(version.write)->content.plan)) {
+        findings_.report(kDurable, "{} differs from the flight plan of {}", describe(version),
+                         describe(*version.write));
+      }
     }
   }
 
@@ -375,6 +392,7 @@ class WriteMatcher {
       } else if (version.motion == nullptr && !has_gap && version.kind != v1::WRITE_KIND_UNDOCK &&
                  version.kind != v1::WRITE_KIND_DETACH) {
         version.motion = previous.motion;
+        version.plan = previous.plan;
         version.state_time = previous.state_time;
         if (version.host_id == 0) version.host_id = previous.host_id;
       }

@@ -1,7 +1,9 @@
 #include "client/client.h"
 
+#include "client/flight_planning.h"
 #include "model/protocol.h"
 #include "model/reply.h"
+#include "model/welcome.h"
 
 namespace subspace {
 namespace {
@@ -45,9 +47,13 @@ const ViewMirror& Client::get_view() const {
 uint64_t Client::send_in_place(v1::Request& request, ReplyHandler on_reply) {
   request.set_request_id(++last_request_id_);
   if (request.has_update()) request.mutable_update()->set_update_number(last_update_number_ + 1);
+  const std::optional<v1::Request> planned =
+      planning_system_
+          ? attach_flight_plans(*planning_system_, get_settings().max_flight_plan_legs(), request)
+          : std::nullopt;
   QueuedRequest queued{.id = request.request_id(),
                        .kind = request.kind_case(),
-                       .field = encode_request_field(request),
+                       .field = encode_request_field(planned ? *planned : request),
                        .stamp = find_stamp(request),
                        .submit_time = loop_.get_time(),
                        .on_reply = std::move(on_reply)};
@@ -126,6 +132,7 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
 
 void Client::accept_welcome(const v1::Welcome& welcome, bool is_new_epoch) {
   welcome_ = welcome;
+  if (options_.plans_flights) planning_system_ = decode_bodies(welcome);
   if (is_new_epoch) {
     clock_ = {};
     subscriptions_.forget_chat_positions();

@@ -117,6 +117,8 @@ class Client final : private ClusterLink::Owner {
   ClientListener* listener_;
 
   v1::Welcome welcome_;
+  // Empty before the first Welcome, and without ClientOptions::plans_flights.
+  std::optional<SolarSystem> planning_system_;
   PlayerClock clock_;
   RequestQueue requests_;
   ClientSubscriptions subscriptions_;

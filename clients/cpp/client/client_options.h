@@ -31,6 +31,9 @@ struct ClientOptions {
   bool accepts_differences = true;
   // The application understands ViewUpdate.degradation. Otherwise a degraded view is incomplete.
   bool accepts_degraded_views = false;
+  // After the first Welcome, attaches a flight plan to each coasting state that has none and will
+  // enter a sphere of influence. An empty flight_plan exempts one state.
+  bool plans_flights = true;
 
   // With both false the client connects only to `addresses`, as it must behind a load balancer.
   bool follows_redirects = true;

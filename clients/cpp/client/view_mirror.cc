@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "model/version_difference.h"
+#include "model/version.h"
 #include "model/welcome.h"
 #include "orbit/frames.h"
 
@@ -42,7 +42,7 @@ std::optional<Location> ViewMirror::locate_vessel(VesselId vessel, UniverseTime 
 
 std::optional<Location> ViewMirror::locate_version(const v1::VesselVersion& version,
                                                    UniverseTime time) const {
-  return locate_motion(get_version_fields(version).motion, time);
+  return locate_motion(decode_motion_at(version, time), time);
 }
 
 std::optional<Location> ViewMirror::locate_motion(const Motion& motion, UniverseTime time) const {

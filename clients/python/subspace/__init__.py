@@ -4,11 +4,13 @@ from . import messages
 from .client import Client
 from .definitions import DefinitionCache
 from .errors import RequestError
+from .flight_plan import Burn, find_circularization_burn, plan_flight
 from .options import Listener, Observer, Options
 from .orbit import Location, SolarSystem
 from .view import ViewMirror
 
 __all__ = [
-    "Client", "DefinitionCache", "Listener", "Location", "Observer", "Options", "RequestError",
-    "SolarSystem", "ViewMirror", "messages",
+    "Burn", "Client", "DefinitionCache", "Listener", "Location", "Observer", "Options",
+    "RequestError", "SolarSystem", "ViewMirror", "find_circularization_burn", "messages",
+    "plan_flight",
 ]

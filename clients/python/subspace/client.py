@@ -124,9 +124,11 @@ class Client:
         return (await self.send(request)).write.vessel_id
 
     async def update(
-        self, vessel_id: int, state: v1.VesselState, stamp: int | None = None
+        self, vessel_id: int, state: v1.VesselState, stamp: int | None = None,
+        flight_plan: v1.FlightPlan | None = None
     ) -> v1.WriteResult:
-        request = v1.Update(vessel_id=vessel_id, stamp=await self._choose_stamp(stamp), state=state)
+        request = v1.Update(vessel_id=vessel_id, stamp=await self._choose_stamp(stamp), state=state,
+                            flight_plan=flight_plan)
         return (await self.send(request)).write
 
     async def separate(

@@ -23,6 +23,11 @@ def add_scaled(base: Vector, offset: Vector, factor: float = 1.0) -> Vector:
     return base[0] + offset[0] * factor, base[1] + offset[1] * factor, base[2] + offset[2] * factor
 
 
+def cross(first: Vector, second: Vector) -> Vector:
+    (x, y, z), (u, v, w) = first, second
+    return y * w - z * v, z * u - x * w, x * v - y * u
+
+
 def rotate_about_z(vector: Vector, angle: float) -> Vector:
     x, y, z = vector
     return x * math.cos(angle) - y * math.sin(angle), x * math.sin(angle) + y * math.cos(angle), z
@@ -38,8 +43,11 @@ class Conic:
         # A negative zero would make atan2() put an apoapsis half a period before the periapsis.
         self._eta = x * vx + y * vy + z * vz + 0.0
         self._beta = 2 * mu / self._radius - (vx * vx + vy * vy + vz * vz)
-        self._momentum = math.hypot(y * vz - z * vy, z * vx - x * vz, x * vy - y * vx)
+        self._momentum = math.hypot(*cross(position, velocity))
         self.period_s = math.tau * mu / math.pow(self._beta, 1.5) if self._beta > 0 else math.inf
+        self._eccentricity = math.sqrt(max(1 - self._beta * (self._momentum / mu)**2, 0))
+        self.periapsis_m = self._momentum**2 / (mu * (1 + self._eccentricity))
+        self.apoapsis_m = 2 * mu / self._beta - self.periapsis_m if self._beta > 0 else math.inf
 
     def propagate(self, elapsed_s: float) -> tuple[Vector, Vector]:
         """The position and velocity after `elapsed_s`, which may be negative."""
@@ -74,6 +82,11 @@ class Conic:
             return math.inf
         return max((crossing or 0) - self._get_time_since_periapsis(self._radius, self._eta), 0.0)
 
+    def find_periapsis_time(self) -> float:
+        """Infinity on an open orbit that has passed it."""
+        elapsed_s = self._get_time_since_periapsis(self._radius, self._eta)
+        return -elapsed_s if elapsed_s <= 0 else self.period_s - elapsed_s
+
     def _find_crossing_time(self, radius: float) -> float | None:
         squared_eta = radius * (2 * self._mu - self._beta * radius) - self._momentum**2
         # That form cancels on a nearly circular orbit, and this one far from the written state.
@@ -86,15 +99,14 @@ class Conic:
 
     def _get_time_since_periapsis(self, radius: float, eta: float) -> float:
         mu, beta = self._mu, self._beta
-        eccentricity = math.sqrt(max(1 - beta * (self._momentum / mu)**2, 0))
         root = math.sqrt(abs(beta))
         anomaly = eta / mu
         if beta > 0:
             anomaly = math.atan2(eta * root, mu - beta * radius) / root
         elif beta < 0:
-            anomaly = math.asinh(anomaly * root / eccentricity) / root
+            anomaly = math.asinh(anomaly * root / self._eccentricity) / root
         _, g1, _, g3 = self._compute_g_functions(anomaly)
-        return self._momentum**2 / (mu * (1 + eccentricity)) * g1 + mu * g3
+        return self.periapsis_m * g1 + mu * g3
 
     def _solve_anomaly(self, elapsed_s: float) -> float:
         """Newton's method, with bisection when a step leaves the bracket."""

@@ -78,6 +78,9 @@ class Options:
     accepts_differences: bool = True
     # The application understands ViewUpdate.degradation. Otherwise a degraded view is incomplete.
     accepts_degraded_views: bool = False
+    # Attaches a flight plan to each coasting state that has none and will enter a sphere of
+    # influence. An empty flight_plan exempts one state.
+    plans_flights: bool = True
     # With both false the client connects only to its given addresses, as it must behind a load
     # balancer. A WebSocket client always does, because nodes advertise only their TCP addresses.
     follows_redirects: bool = True

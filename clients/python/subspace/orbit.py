@@ -73,21 +73,36 @@ class SolarSystem:
         body = self.bodies[motion.body_id]
         if motion.is_landed:
             return _locate_landed(body, motion, time)
-        conic = _make_conic(body, motion)
-        impact_s = conic.find_descent_time(body.radius_m)
-        escape_s = conic.find_ascent_time(body.sphere_of_influence_m) if body.orbit else math.inf
-        stay_ms = 1000 * min(impact_s, escape_s)
-        if motion.ax_um_s2 or motion.ay_um_s2 or motion.az_um_s2:
-            stay_ms = max(stay_ms, _THRUST_DURATION_MS)
-        if time - epoch <= stay_ms:
+        end_time, is_impact = self.predict_end(motion, epoch)
+        if time < end_time:
             return _propagate(body, motion, time - epoch)
 
-        event_time = epoch + int(stay_ms) + 1
+        event_time = int(end_time)
         last = _propagate(body, motion, event_time - epoch)
-        if body.orbit is None or impact_s <= escape_s:
+        if body.orbit is None or is_impact:
             return Location(body.body_id, last.position, last.velocity, is_crashed=True)
         escaped = self.convert_to_frame(last, body.orbit.body_id, event_time)
         return self.locate(escaped.to_motion(), event_time, time)
+
+    def locate_version(self, version: v1.VesselVersion, time: int) -> Location:
+        """Where the state and the flight plan of an undocked `version` put it at `time`."""
+        for leg in reversed(version.attributes.flight_plan.legs):
+            if leg.start_time <= time:
+                return self.locate(leg.motion, leg.start_time, time)
+        return self.locate(version.state.motion, version.stamp - version.state_age_ms, time)
+
+    def predict_end(self, motion: v1.Motion, epoch: int) -> tuple[int | float, bool]:
+        """The time of the first impact or escape, or infinity, and whether it is an impact."""
+        if motion.is_landed:
+            return math.inf, False
+        body = self.bodies[motion.body_id]
+        conic = make_conic(body, motion)
+        impact_s = conic.find_descent_time(body.radius_m)
+        escape_s = conic.find_ascent_time(body.sphere_of_influence_m) if body.orbit else math.inf
+        stay_ms = 1000 * min(impact_s, escape_s)
+        if has_thrust(motion):
+            stay_ms = max(stay_ms, _THRUST_DURATION_MS)
+        return math.inf if stay_ms == math.inf else epoch + int(stay_ms) + 1, impact_s <= escape_s
 
     def convert_to_frame(self, location: Location, body_id: int, time: int) -> Location:
         """The same point and motion at `time`, relative to the centre of another body."""
@@ -131,11 +146,15 @@ def _convert_elements(table: dict[str, Any], parent: Body) -> v1.Motion:
     return Location(parent.body_id, rotate_vector(position), rotate_vector(velocity)).to_motion()
 
 
+def has_thrust(motion: v1.Motion) -> bool:
+    return bool(motion.ax_um_s2 or motion.ay_um_s2 or motion.az_um_s2)
+
+
 def _get_position(motion: v1.Motion) -> Vector:
     return scale_vector((motion.x_mm, motion.y_mm, motion.z_mm), 1e-3)
 
 
-def _make_conic(body: Body, motion: v1.Motion) -> Conic:
+def make_conic(body: Body, motion: v1.Motion) -> Conic:
     velocity = scale_vector((motion.vx_um_s, motion.vy_um_s, motion.vz_um_s), 1e-6)
     return Conic(body.mu, _get_position(motion), velocity)
 
@@ -148,7 +167,7 @@ def _locate_landed(body: Body, motion: v1.Motion, time: int) -> Location:
 
 
 def _propagate(body: Body, motion: v1.Motion, elapsed_ms: int) -> Location:
-    conic = _make_conic(body, motion)
+    conic = make_conic(body, motion)
     elapsed_s = elapsed_ms / 1000
     is_long = abs(elapsed_s) > _MAX_IMPRECISE_REVOLUTIONS * conic.period_s
     position, velocity = conic.propagate(

@@ -12,6 +12,7 @@ from google.protobuf.message import Message
 from . import messages as v1
 from .clock import PlayerClock
 from .errors import RequestError
+from .flight_plan import attach_flight_plans
 from .link import ClusterLink
 from .options import Listener, Options
 from .protocol import MAX_CLIENT_FRAME_BYTES
@@ -73,6 +74,8 @@ class Session:
         request.request_id = next(self._request_ids)
         if request.HasField("update"):
             request.update.update_number = self._last_update_number + 1
+        if self._options.plans_flights and self.welcome.protocol_version:
+            attach_flight_plans(self.welcome.settings, request)
         queued = QueuedRequest(
             request, encode_request_field(request), time.monotonic(), asyncio.Future())
         if refusal := self._check_request(queued):

@@ -41,8 +41,7 @@ class ViewMirror:
             version = self._find_newest_version(version.attributes.host_id)
         if version is None or version.write_kind == v1.WRITE_KIND_REMOVE:
             return None
-        epoch = version.stamp - version.state_age_ms
-        return self.solar_system.locate(version.state.motion, epoch, time)
+        return self.solar_system.locate_version(version, time)
 
     def list_nearest_first(self, time: int) -> list[int]:
         """The ids of the vessels in view, by their distance from the focus at `time`."""

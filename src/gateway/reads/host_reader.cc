@@ -23,9 +23,10 @@ void HostReader::add_request(const v1::Request& request) {
   const uint64_t request_id = request.request_id();
   ++unanswered_count_;
   const auto on_host = [this, request_id](SubspaceId subspace, const v1::VesselRecord& record) {
-    const Version host = decode_version(record.version());
-    HostReading reading{subspace, host.vessel, host.motion};
-    if (record.has_version()) reading.time = UniverseTime(record.time());
+    const UniverseTime time(record.time());
+    HostReading reading{subspace, VesselId(record.version().vessel_id()),
+                        decode_motion_at(record.version(), time)};
+    if (record.has_version()) reading.time = time;
     link_.submit_host_reading(request_id, reading);
     --unanswered_count_;
   };

@@ -35,7 +35,9 @@ void AffinityLookup::read_focus(const v1::Focus& focus, const v1::ClockResult& c
       VesselId(focus.vessel_id()), UniverseTime(clock.time()),
       tasks_.guard([this, subspace](const v1::Reply& reply) {
         if (reply.has_error()) return finish_lookup(fallback_);
-        finish_lookup(compute_affinity(decode_version(reply.vessel().version()).motion, subspace));
+        finish_lookup(compute_affinity(
+            decode_motion_at(reply.vessel().version(), UniverseTime(reply.vessel().time())),
+            subspace));
       }));
 }
 

@@ -24,7 +24,7 @@ constexpr size_t kMinCrowdSceneSize = 400;
 bool stores_content(const v1::Request& request) {
   return request.has_launch() || request.has_separate() || request.has_change_definition() ||
          request.has_set_offers() || request.has_set_access() || request.has_rename() ||
-         request.has_send_chat();
+         request.has_send_chat() || has_plan_update(request);
 }
 
 }  // namespace
@@ -129,7 +129,7 @@ void PlayerSession::handle_update(const UpdateRequest& request, MonotonicTime no
 }
 
 void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now) {
-  if (request.has_update()) {
+  if (request.has_update() && !has_plan_update(request)) {
     return handle_update({request.request_id(), decode_update(request.update())}, now);
   }
   may_have_other_requests_ = true;

@@ -24,6 +24,15 @@ bool can_substitute(const SolarSystem& system, const HistoryOptions& options,
          !has_trajectory_end_before(system, keyframe, interval.end);
 }
 
+// A plan update may be dropped before a leg of it or of the last keyframe starts. Its successor
+// must not be a plain update, which has the attributes of the version before it.
+bool is_replaced_plan(const Version& version, const Version& successor,
+                      const KeyframeState& state) {
+  return version.write_kind == v1::WRITE_KIND_PLAN_UPDATE && version.has_legs() &&
+         successor.write_kind == v1::WRITE_KIND_PLAN_UPDATE &&
+         successor.stamp <= std::min(state.first_leg_time, version.get_path().legs.front().epoch);
+}
+
 }  // namespace
 
 bool select_keyframe(const SolarSystem& system, const HistoryOptions& options,
@@ -35,11 +44,15 @@ bool select_keyframe(const SolarSystem& system, const HistoryOptions& options,
   // Both the last state under thrust and the coasting state that follows it.
   const bool ends_burn = has_thrust ? !thrust_continues : was_thrusting;
 
-  const bool is_keyframe = options.is_exact_for_ever() || version.is_event() || ends_burn ||
-                           !state.last_keyframe ||
+  const bool is_keyframe = options.is_exact_for_ever() ||
+                           (version.is_event() && !is_replaced_plan(version, successor, state)) ||
+                           ends_burn || !state.last_keyframe ||
                            !can_substitute(system, options, *state.last_keyframe, version.motion,
                                            {version.stamp, successor.stamp});
-  if (is_keyframe) state.last_keyframe = version.motion;
+  if (is_keyframe) {
+    state.last_keyframe = version.motion;
+    state.first_leg_time = version.get_path().get_next_leg_time(version.motion.epoch);
+  }
   return is_keyframe;
 }
 

@@ -12,6 +12,8 @@ namespace subspace {
 struct KeyframeState {
   std::optional<Motion> last_keyframe;
   bool was_thrusting = false;
+  // When the first leg of the last keyframe starts. Zero if that is unknown.
+  UniverseTime first_leg_time;
 };
 
 // Decides whether `version` is a keyframe, and updates `state`. Call it for each version in order.

@@ -200,13 +200,16 @@ void HeadTable::record_listing_changes(const Version& version) {
   record_change(Membership::Kind::kOwner, version.attributes->get_owner().value);
   if (version.attributes->is_docked())
     return record_change(kDockedMembership.kind, kDockedMembership.id);
-  BodyId body = version.motion.body;
-  record_change(Membership::Kind::kBody, body.value);
-  if (!may_escape(system_, version.motion)) return;
-  while (system_.get_body(body).has_parent()) {
-    body = system_.get_body(body).parent;
-    record_change(Membership::Kind::kBody, body.value);
-  }
+  version.get_path().visit_segments({version.stamp, kEndOfTime},
+                                    [&](const Motion& motion, TimeInterval) {
+                                      BodyId body = motion.body;
+                                      record_change(Membership::Kind::kBody, body.value);
+                                      if (!may_escape(system_, motion)) return;
+                                      while (system_.get_body(body).has_parent()) {
+                                        body = system_.get_body(body).parent;
+                                        record_change(Membership::Kind::kBody, body.value);
+                                      }
+                                    });
 }
 
 bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes) {
@@ -235,7 +238,7 @@ HeadTable::AppendedUpdate HeadTable::append_update(const VesselUpdate& update,
   ActiveVessel* active = activate(update.vessel);
   SUBSPACE_CHECK(active != nullptr);
   const Version& head = *active->versions.get_last();
-  SUBSPACE_CHECK(can_supersede(head, update.motion.epoch));
+  SUBSPACE_CHECK(can_supersede(head, update.motion.epoch) && !head.has_legs());
   if (head.motion != update.motion)
     end_head_motion(system_, head, update.motion.epoch, active->tubes, closed_tubes);
   return replace_head(*active, update);

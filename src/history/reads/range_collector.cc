@@ -21,10 +21,10 @@ void RangeCollector::add_version(const VersionPtr& version) {
   if (version->sequence <= query_.after_sequence) return;
   const bool ends_scan =
       query_.events_only && version->sequence - initial_after_sequence_ >= kMaxScannedSequenceCount;
-  if (query_.events_only && !version->is_event() && !ends_scan) return;
+  if (query_.events_only && is_update_kind(version->write_kind) && !ends_scan) return;
   if (has_capacity_at(version->stamp)) {
     range_.versions.push_back(version);
-    if (ends_scan && !version->is_event()) range_.next_stamp = version->stamp;
+    if (ends_scan && is_update_kind(version->write_kind)) range_.next_stamp = version->stamp;
   } else {
     range_.next_stamp = version->stamp;
   }

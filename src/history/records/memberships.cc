@@ -25,8 +25,8 @@ class MembershipCollector {
 
   const std::map<Membership, TimeInterval>& get_intervals() const { return intervals_; }
 
-  // An escape counts from the version's stamp, so that a later version that escapes sooner is
-  // within the stored interval.
+  // An escape or a leg counts from the version's stamp, so that a later version that gets there
+  // sooner is within the stored interval.
   void add_version(const Version& version, UniverseTime end) {
     if (version.is_removal()) return;
     const auto extend = [&](Membership::Kind kind, uint64_t id) {
@@ -41,12 +41,16 @@ class MembershipCollector {
       extend(Membership::Kind::kDefinition, get_hash_prefix(definition_hash_));
     }
     if (attributes_->is_docked()) return extend(kDockedMembership.kind, kDockedMembership.id);
-    for (Motion motion = version.motion;;) {
-      extend(Membership::Kind::kBody, motion.body.value);
-      const TrajectoryEnd trajectory_end = predict_trajectory_end(system_, motion);
-      if (trajectory_end.kind != TrajectoryEnd::Kind::kEscape || trajectory_end.time >= end) return;
-      motion = continue_around_parent(system_, motion, trajectory_end.time);
-    }
+    version.get_path().visit_segments({version.motion.epoch, end}, [&](Motion motion,
+                                                                       TimeInterval part) {
+      while (true) {
+        extend(Membership::Kind::kBody, motion.body.value);
+        const TrajectoryEnd trajectory_end = predict_trajectory_end(system_, motion);
+        if (trajectory_end.kind != TrajectoryEnd::Kind::kEscape || trajectory_end.time >= part.end)
+          return;
+        motion = continue_around_parent(system_, motion, trajectory_end.time);
+      }
+    });
   }
 
  private:
@@ -119,7 +123,7 @@ bool may_add_listing(const SolarSystem& system, const Version* previous, const V
   return previous == nullptr || previous->motion.body != version.motion.body ||
          previous->attributes->get_owner() != version.attributes->get_owner() ||
          previous->attributes->is_docked() != version.attributes->is_docked() ||
-         may_escape(system, version.motion);
+         may_escape(system, version.motion) || version.has_legs() || previous->has_legs();
 }
 
 bool is_listed(const SolarSystem& system, const ListingQuery& query, const Version& version) {
@@ -127,7 +131,7 @@ bool is_listed(const SolarSystem& system, const ListingQuery& query, const Versi
   const auto* body = std::get_if<BodyId>(&query.filter);
   if (body == nullptr) return version.attributes->get_owner() == std::get<PlayerId>(query.filter);
   return version.attributes->is_docked() ||
-         locate(system, version.motion, query.time).body == *body;
+         locate(system, version.get_path().get_motion(query.time), query.time).body == *body;
 }
 
 Status update_memberships(ArchiveContext& context, std::span<const Version> versions,
@@ -137,7 +141,7 @@ Status update_memberships(ArchiveContext& context, std::span<const Version> vers
     return !version.is_removal() && version.motion.body == first.motion.body &&
            (version.attributes == first.attributes ||
             version.attributes->get_encoded() == first.attributes->get_encoded()) &&
-           !may_escape(context.system, version.motion);
+           !may_escape(context.system, version.motion) && !version.has_legs();
   };
   if (!is_new_vessel && std::ranges::all_of(versions, keeps_memberships)) return absl::OkStatus();
 

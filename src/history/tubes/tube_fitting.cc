@@ -75,7 +75,10 @@ void close_open_tube(const SolarSystem& system, VesselId vessel, TubeState& stat
 
 bool advance_tubes(const SolarSystem& system, const Version& head, const Version& successor,
                    TubeState& state, std::vector<IndexEntry>& closed_tubes) {
-  if (head.motion == successor.motion && has_tubes(head) && has_tubes(successor)) return false;
+  if (head.motion == successor.motion && has_tubes(head) && has_tubes(successor) &&
+      std::ranges::equal(head.get_path().legs, successor.get_path().legs)) {
+    return false;
+  }
   end_head_motion(system, head, successor.stamp, state, closed_tubes);
   if (successor.is_removal()) close_open_tube(system, head.vessel, state, closed_tubes);
   return true;
@@ -91,10 +94,10 @@ void end_head_motion(const SolarSystem& system, const Version& head, UniverseTim
 
   const TimeInterval interval{state.head_start, stamp};
   if (has_tubes(head) && !interval.is_empty()) {
-    if (!has_trajectory_end_before(system, head.motion, interval.end)) {
+    if (!head.has_legs() && !has_trajectory_end_before(system, head.motion, interval.end)) {
       cover_segment({head.motion, 0, interval});  // the common case, without an allocation
     } else {
-      for (const Tube& tube : make_tubes(system, head.motion, 0, interval)) cover_segment(tube);
+      for (const Tube& tube : make_tubes(system, head.get_path(), interval)) cover_segment(tube);
     }
   }
   state.head_start = stamp;
@@ -103,7 +106,7 @@ void end_head_motion(const SolarSystem& system, const Version& head, UniverseTim
 std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,
                                      const TubeState& state) {
   std::vector<Tube> tubes;
-  if (has_tubes(head)) tubes = make_tubes(system, head.motion, 0, {state.head_start, kEndOfTime});
+  if (has_tubes(head)) tubes = make_tubes(system, head.get_path(), {state.head_start, kEndOfTime});
   if (state.open_tube) tubes.push_back(*state.open_tube);
   return tubes;
 }

@@ -95,7 +95,7 @@ void TubeIndex::mark_stale(const Version& head) {
   const bool is_new = head.sequence == 1;
   if (is_new) add_refresh_debt(1);
   // Any other event may end the vessel's tubes, which queries should not go on finding.
-  const bool has_band = is_new || !head.is_event();
+  const bool has_band = (is_new && !head.has_legs()) || !head.is_event();
   extend_stale_band(head.vessel, has_band ? make_orbit_band(system_, head.motion, head.stamp)
                                           : make_unbounded_band(head.stamp));
 }

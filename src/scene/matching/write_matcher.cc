@@ -139,7 +139,9 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   if (!has_position(version)) return log_.append_entry(version.vessel, {});
   vessel.head_stamp = version.stamp;
   vessel.head_motion = version.motion;
-  match_vessel(version.vessel, vessel, kEndOfTime);
+  match_vessel(version.vessel, vessel, kEndOfTime, version.get_path().legs);
+  // `vessel` does not hold the legs, so the next write cannot be deferred.
+  if (version.has_legs()) vessel.head_stamp.reset();
 }
 
 void WriteMatcher::record_deferral(ShardId shard, ClusterTime log_time) {
@@ -218,8 +220,8 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) con
   const Motion& motion = version.motion;
   Tube& tube = vessel.tube;
   // A trade leaves a station where it was, and a busy one has thousands a second.
-  const bool is_moving_event =
-      version.is_event() && (motion != vessel.head_motion || !has_position(version));
+  const bool is_moving_event = version.is_event() && (motion != vessel.head_motion ||
+                                                      !has_position(version) || version.has_legs());
   if (!vessel.head_stamp || is_moving_event ||
       (vessel.has_deferred_updates && version.stamp - *vessel.head_stamp > kMaxUpdateGap) ||
       motion.body != tube.reference.body || motion.is_landed != tube.reference.is_landed) {
@@ -239,14 +241,16 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) con
   return true;
 }
 
-std::vector<Tube> WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel,
-                                                    UniverseTime end) const {
-  std::vector<Tube> tubes = make_tubes(system_, vessel.head_motion, 0, {*vessel.head_stamp, end});
+std::vector<Tube> WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,
+                                                    std::span<const Motion> legs) const {
+  std::vector<Tube> tubes =
+      make_tubes(system_, FlightPath{vessel.head_motion, legs}, {*vessel.head_stamp, end});
   if (!vessel.tube.interval.is_empty()) tubes.insert(tubes.begin(), vessel.tube);
   return tubes;
 }
 
-void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end) {
+void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end,
+                                std::span<const Motion> legs) {
   // Rebuilding the list drops the scenes that have closed.
   SceneKeys settled;
   const auto is_settled = [&](uint64_t key) {
@@ -264,7 +268,7 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
         settled.push_back(key);
     }
   };
-  const std::vector<Tube> all_tubes = make_deferred_tubes(vessel, end);
+  const std::vector<Tube> all_tubes = make_deferred_tubes(vessel, end, legs);
   if (all_tubes.empty()) log_.append_entry(id, {});
   std::span<const Tube> tubes = all_tubes;
   if (tubes.size() > 1 && !vessel.tube.interval.is_empty()) {

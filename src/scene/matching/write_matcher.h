@@ -85,9 +85,11 @@ class WriteMatcher {
   ShardId get_vessel_shard(VesselId id) const { return get_shard(get_slot(id), vessels_.size()); }
   void enqueue_vessel(VesselId id, const Motion& motion);
   bool defer_write(ActiveVessel& vessel, const Version& version) const;
-  std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end) const;
+  std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,
+                                        std::span<const Motion> legs = {}) const;
   // The head is in effect until `end`.
-  void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end);
+  void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end,
+                    std::span<const Motion> legs = {});
   void record_deferral(ShardId shard, ClusterTime log_time);
   void match_batch_slice();
   // Returns false if `end_time` has come before the end of the batch.

@@ -148,7 +148,8 @@ void ReadServer::find_bodies(ReadPtr read) {
           if (version.attributes->is_docked())
             append_version_record(version, true, *read->answer.mutable_read()->mutable_versions());
           entry.set_body_id(
-              locate(context_.history.get_solar_system(), version.motion, time).body.value);
+              locate(context_.history.get_solar_system(), version.get_path().get_motion(time), time)
+                  .body.value);
         }
         finish_read(std::move(read));
       };

@@ -5,6 +5,7 @@
 #include "common/path_counter.h"
 #include "model/validation.h"
 #include "shard/requests/replies.h"
+#include "shard/requests/request_kinds.h"
 #include "shard/shard_settings.h"
 
 namespace subspace {
@@ -112,7 +113,7 @@ void RequestAdmission::decide_update(const Origin& origin, const UpdateCommand& 
   uint64_t sequence = 0;
   Refusal refusal = check_rate(session, true);
   if (!refusal) refusal = clocks_.check_stamp(account, session, update.motion.epoch);
-  if (!refusal) refusal = vessels_.apply_update(actor, update, sequence);
+  if (!refusal) refusal = vessels_.apply_update(actor, update, nullptr, sequence);
   if (refusal && vessels_.find_owner_to_read(actor, *refusal)) {
     scheduler_.submit_request(origin, make_request_command(command, session), session);
   } else if (refusal) {
@@ -139,7 +140,9 @@ void RequestAdmission::admit_request(const Origin& origin, RequestCommand comman
   // A logout ends the login, so it cannot flood the log, and a refusal would keep the player
   // online.
   if (Refusal refusal =
-          command.request.has_logout() ? Refusal() : check_rate(*session, is_update)) {
+          command.request.has_logout()
+              ? Refusal()
+              : check_rate(*session, is_update && !has_plan_update(command.request))) {
     const uint32_t rate = context_.settings.max_commands_per_second();
     if (!is_update && !session->refusal_limiter.take_token(context_.now, rate, kRefusalBurst)) {
       // Without a record, a retry might be applied, so this must not be a refusal.

@@ -28,6 +28,11 @@ NamedVessels get_named_vessels(const v1::Request& request);
 std::optional<UniverseTime> get_client_stamp(const v1::Request& request);
 
 // Launches and all requests that name a vessel. They carry the actor's clock.
+// An update with legs, which unlike others is limited and logged as a command.
+inline bool has_plan_update(const v1::Request& request) {
+  return request.update().flight_plan().legs_size() > 0;
+}
+
 bool is_vessel_request(const v1::Request& request);
 
 inline bool is_pair_write(const v1::Request& request) {

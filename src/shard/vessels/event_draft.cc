@@ -73,6 +73,7 @@ EventDraft EventDraft::create_vessel(const WriteContext& write, const v1::NewVes
   if (vessel.has_access()) *attributes.mutable_access() = vessel.access();
   stamp_event(write, kind, draft);
   draft.set_state(vessel.state());
+  if (write.rules.stores_flight_plans) draft.set_flight_plan(vessel.flight_plan());
   draft.set_definition(vessel.definition());
   draft.set_offers(vessel.offers(), write.get_actor_subspace());
   return draft;
@@ -82,6 +83,12 @@ void EventDraft::set_state(const v1::VesselState& state) {
   version.motion = decode_motion(state.motion(), version.stamp);
   version.attitude = state.attitude();
   version.payload = state.payload();
+}
+
+void EventDraft::set_flight_plan(const v1::FlightPlan& plan) {
+  attributes.clear_flight_plan();
+  // Encoding the legs again drops their unknown fields, whose size nothing has checked.
+  if (plan.legs_size() > 0) *attributes.mutable_flight_plan() = encode_legs(decode_legs(plan));
 }
 
 void EventDraft::set_definition(const std::string& content) {
@@ -107,6 +114,7 @@ void EventDraft::free_port(VesselId visitor) {
 
 void EventDraft::leave_host(const SolarSystem& solar_system, const Motion& host_motion) {
   attributes.clear_host_id();
+  attributes.clear_flight_plan();
   version.motion = host_motion;
   if (host_motion.is_landed) {
     version.motion.epoch = version.stamp;

@@ -19,6 +19,7 @@ struct EventDraft {
 
   void set_state(const v1::VesselState& state);
   // `content` must outlive the draft.
+  void set_flight_plan(const v1::FlightPlan& plan);
   void set_definition(const std::string& content);
   void set_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers, SubspaceId subspace);
   void free_port(VesselId visitor);

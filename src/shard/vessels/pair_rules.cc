@@ -19,8 +19,10 @@ struct RangeLimit {
 
 Refusal check_range(const WriteContext& write, const Version& visitor, const Version& host,
                     const RangeLimit& limit) {
-  const Location first = locate(write.solar_system, visitor.motion, write.stamp);
-  const Location second = locate(write.solar_system, host.motion, write.stamp);
+  const Location first =
+      locate(write.solar_system, visitor.get_path().get_motion(write.stamp), write.stamp);
+  const Location second =
+      locate(write.solar_system, host.get_path().get_motion(write.stamp), write.stamp);
   if (first.is_crashed || second.is_crashed) {
     return refuse_vessel(first.is_crashed ? visitor.vessel : host.vessel, v1::OUT_OF_RANGE,
                          "the vessel has crashed by time {}", write.stamp);
@@ -75,9 +77,9 @@ Refusal decide_dock(const WriteContext& write, const v1::Dock& request,
   return attribute_refusal(host.id, occupy_port(request, decision.host.attributes));
 }
 
-void decide_undock(const WriteContext& write, PairDecision& decision) {
+void decide_undock(const WriteContext& write, const Version& host, PairDecision& decision) {
   decision.host.free_port(decision.visitor.version.vessel);
-  decision.visitor.leave_host(write.solar_system, decision.host.version.motion);
+  decision.visitor.leave_host(write.solar_system, host.get_path().get_motion(write.stamp));
 }
 
 // An undocked vessel is its own carrier.
@@ -172,7 +174,7 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
 
   if (request.has_dock()) return decide_dock(write, request.dock(), visitor, host, decision);
   if (request.has_undock()) {
-    decide_undock(write, decision);
+    decide_undock(write, *host.head, decision);
     return std::nullopt;
   }
   SUBSPACE_RETURN_IF_REFUSED(check_offer(write, request.trade(), decision.host.attributes));

@@ -19,13 +19,13 @@ bool VesselService::restore_payload(const VesselUpdate& update, std::string& pay
 }
 
 Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& update,
-                                    uint64_t& sequence) {
+                                    const v1::FlightPlan* plan, uint64_t& sequence) {
   const WriteContext write = vessels_.begin_write(actor, update.motion.epoch);
   const VesselSnapshot vessel =
       vessels_.read_vessel(update.vessel, actor.player, vessels_.borrow_head(update.vessel));
   SUBSPACE_RETURN_IF_REFUSED(check_update(write, vessel, update));
   sequence = vessel.head->sequence + 1;
-  vessels_.append_update(write, vessel, update);
+  vessels_.append_update(write, vessel, update, plan);
   return std::nullopt;
 }
 
@@ -94,7 +94,11 @@ Refusal VesselService::apply_request(const Actor& actor, const v1::Request& requ
   }
   if (request.has_update()) {
     uint64_t sequence = 0;
-    SUBSPACE_RETURN_IF_REFUSED(apply_update(actor, decode_update(request.update()), sequence));
+    const v1::FlightPlan* plan = context_.rules.stores_flight_plans && has_plan_update(request)
+                                     ? &request.update().flight_plan()
+                                     : nullptr;
+    SUBSPACE_RETURN_IF_REFUSED(
+        apply_update(actor, decode_update(request.update()), plan, sequence));
     reply = make_update_reply(sequence);
     return std::nullopt;
   }

@@ -22,8 +22,10 @@ class VesselService {
   PlayerId find_pilot(VesselId vessel) const { return controls_.find_pilot(vessel); }
   // Applies the patch of `update` to the payload of the head. Returns false if it does not fit.
   bool restore_payload(const VesselUpdate& update, std::string& payload) const;
-  // Requires can_write_now(). Sets `sequence` to that of the new version.
-  Refusal apply_update(const Actor& actor, const VesselUpdate& update, uint64_t& sequence);
+  // Requires can_write_now(). `plan` is null unless it has legs. Sets `sequence` to that of the new
+  // version.
+  Refusal apply_update(const Actor& actor, const VesselUpdate& update, const v1::FlightPlan* plan,
+                       uint64_t& sequence);
   // As find_unread_owner(), for the refusal of a write to one vessel.
   std::optional<PlayerId> find_owner_to_read(const Actor& actor, const v1::Error& refusal) const;
 

@@ -15,6 +15,21 @@ bool lists_visitor(const Version& host, VesselId visitor) {
       [&](const v1::OccupiedPort& port) { return port.visitor_id() == visitor.value; });
 }
 
+VersionPtr make_plan_update(const Version& head, const VesselUpdate& update,
+                            const v1::FlightPlan* plan) {
+  EventDraft draft{.version = {.vessel = head.vessel,
+                               .sequence = head.sequence + 1,
+                               .stamp = update.motion.epoch,
+                               .write_kind = v1::WRITE_KIND_PLAN_UPDATE,
+                               .motion = update.motion,
+                               .attitude = update.attitude,
+                               .payload = std::string(update.payload),
+                               .pair_time = head.pair_time},
+                   .attributes = head.attributes->decode()};
+  draft.set_flight_plan(plan != nullptr ? *plan : v1::FlightPlan::default_instance());
+  return std::move(draft).make_version();
+}
+
 }  // namespace
 
 VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardHistory& history,
@@ -158,7 +173,7 @@ VersionPtr VesselTable::append_draft(EventDraft draft) {
 }
 
 void VesselTable::append_update(const WriteContext& write, const VesselSnapshot& vessel,
-                                const VesselUpdate& update) {
+                                const VesselUpdate& update, const v1::FlightPlan* plan) {
   const SubspaceId subspace = write.get_actor_subspace();
   if (write.actor.player == vessel.head->attributes->get_owner() &&
       vessel.owner_update_subspace != subspace) {
@@ -168,6 +183,8 @@ void VesselTable::append_update(const WriteContext& write, const VesselSnapshot&
   // The history of an earlier release has not recorded them.
   for (const DetachedVisitor& visitor : vessel.detached_visitors)
     history_.record_detach(vessel.id, visitor.id, visitor.stamp);
+  if (plan != nullptr || vessel.head->has_legs())
+    return history_.append(make_plan_update(*vessel.head, update, plan));
   history_.append_update(update);
 }
 

@@ -40,7 +40,7 @@ class VesselTable {
   void append_version(const VersionPtr& version);
   VersionPtr append_draft(EventDraft draft);
   void append_update(const WriteContext& write, const VesselSnapshot& vessel,
-                     const VesselUpdate& update);
+                     const VesselUpdate& update, const v1::FlightPlan* plan);
 
  private:
   // Of a vessel's current owner.

@@ -48,6 +48,7 @@ Refusal decide_separation(const WriteContext& write, const VesselSnapshot& vesse
   SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
       vessel.id, remove_goods(*parent.mutable_cargo(), request.part().cargo(), 1)));
   decision.draft.set_state(request.state());
+  if (write.rules.stores_flight_plans) decision.draft.set_flight_plan(request.flight_plan());
 
   const PlayerId owner(parent.owner_id());
   decision.part = EventDraft::create_vessel(write, request.part(), owner, v1::WRITE_KIND_SEPARATE);

@@ -68,6 +68,10 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
     attributes->visitors.emplace_back(port.visitor_id());
   std::ranges::sort(attributes->visitors);
   attributes->has_visitors = !attributes->visitors.empty();
+  attributes->plan = PlanLegs(scratch_.flight_plan());
+  for (const Motion& leg : attributes->plan.get_legs()) {
+    if (!system_.find_body(leg.body)) return nullptr;
+  }
   return attributes;
 }
 
@@ -89,6 +93,7 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   version->has_partner = record.event.partner != VesselId();
   version->is_docked = attributes->host != VesselId();
   version->has_visitors = attributes->has_visitors;
+  version->has_legs = is_event && !attributes->plan.get_legs().empty();
   version->vessel = header.vessel;
   version->sequence = header.sequence;
   version->stamp = header.stamp;

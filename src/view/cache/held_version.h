@@ -10,6 +10,7 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
 #include "feed/run_format.h"
+#include "model/attributes.h"
 #include "subspace/v1/vessel.pb.h"
 #include "view/cache/relative_motion.h"
 
@@ -29,6 +30,7 @@ struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thre
   std::string encoded;
   // Sorted.
   std::vector<VesselId> visitors;
+  PlanLegs plan;
 };
 
 using HeldAttributesPtr = boost::intrusive_ptr<const HeldAttributes>;
@@ -59,10 +61,19 @@ struct HeldVersion {
   bool is_recent_update(UniverseTime time) const {
     return !is_event && time - stamp < kMovingDuration;
   }
-  MotionSample get_sample(const SolarSystem& system, UniverseTime time) const {
+  FlightPath get_path() const {
+    return {motion, has_legs ? attributes->plan.get_legs() : std::span<const Motion>()};
+  }
+  // Of the motion that is in effect at `time`.
+  UniverseTime get_trajectory_end_time(const SolarSystem& system, UniverseTime time) const {
+    if (has_legs) return predict_trajectory_end(system, get_path().get_motion(time)).time;
     if (trajectory_end_time == UniverseTime())
       trajectory_end_time = predict_trajectory_end(system, motion).time;
-    return sample_motion(system, motion, trajectory_end_time, time);
+    return trajectory_end_time;
+  }
+  MotionSample get_sample(const SolarSystem& system, UniverseTime time) const {
+    return sample_motion(system, get_path().get_motion(time), get_trajectory_end_time(system, time),
+                         time);
   }
   // Zero unless the vessel is docked.
   VesselId get_host() const { return is_docked ? attributes->host : VesselId(); }
@@ -84,9 +95,10 @@ struct HeldVersion {
   bool is_event = false;
   bool is_removal = false;
   bool has_partner = false;
-  // These two repeat `attributes`, which a delivery then does not have to load.
+  // These three repeat `attributes`, which a delivery then does not have to load.
   bool is_docked = false;
   bool has_visitors = false;
+  bool has_legs = false;
   VesselId vessel;
   uint64_t sequence = 0;
   UniverseTime stamp;

@@ -269,13 +269,13 @@ v1::VesselRecord VesselReads::make_record(const HeldVersion& version, UniverseTi
   v1::VesselRecord record;
   *record.mutable_version() = release_message(version, time);
   record.set_time(time.value);
+  const Motion& motion = version.get_path().get_motion(time);
   if (version.is_docked) {
     record.set_status(v1::VESSEL_STATUS_DOCKED);
-  } else if (version.motion.is_landed) {
+  } else if (motion.is_landed) {
     record.set_status(v1::VESSEL_STATUS_LANDED);
-    encode_motion(version.motion, *record.mutable_motion());
-  } else if (const Location location = locate(context_.system, version.motion, time);
-             location.is_crashed) {
+    encode_motion(motion, *record.mutable_motion());
+  } else if (const Location location = locate(context_.system, motion, time); location.is_crashed) {
     record.set_status(v1::VESSEL_STATUS_CRASHED);
   } else if (norm(location.state.position) <= kMaxEncodedDistanceM) {
     encode_motion(make_motion(location.body, time, location.state), *record.mutable_motion());

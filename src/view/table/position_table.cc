@@ -73,7 +73,7 @@ void PositionTable::require_precision() {
 }
 
 Position PositionTable::locate_version(const HeldVersion& version) const {
-  const Motion& motion = version.motion;
+  const Motion& motion = version.get_path().get_motion(time_);
   Position position;
   if (motion.is_landed) {
     position = locate_landed(motion);
@@ -84,15 +84,18 @@ Position PositionTable::locate_version(const HeldVersion& version) const {
   } else if (const MotionSample sample = version.get_sample(system_, time_);
              !sample.location.is_crashed) {
     position = convert_state(convert_to_frame(system_, sample.location, body_.id, time_));
-    if (!is_landed_ && motion.body == body_.id && time_ < version.trajectory_end_time) {
+    const UniverseTime trajectory_end_time = version.get_trajectory_end_time(system_, time_);
+    if (!is_landed_ && motion.body == body_.id && time_ < trajectory_end_time) {
       const UniverseTime thrust_end = motion.epoch + kThrustDuration;
       const double thrust_m_s2 =
           time_ <= thrust_end ? norm(to_vector(motion.thrust_um_s2, 1e-6)) : 0;
       position.validity_s = get_validity(position, thrust_m_s2);
       const UniverseTime end_time = thrust_m_s2 > 0 ? thrust_end : time_ + 1h;
-      limit_validity(position, std::min(end_time, version.trajectory_end_time - 1ms) - time_);
+      limit_validity(position, std::min(end_time, trajectory_end_time - 1ms) - time_);
     }
   }
+  if (version.has_legs)
+    limit_validity(position, version.get_path().get_next_leg_time(time_) - 1ms - time_);
   position.is_moving = version.is_recent_update(time_);
   if (position.is_moving) limit_validity(position, version.stamp + kMovingDuration - time_);
   return position;

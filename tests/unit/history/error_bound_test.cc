@@ -136,6 +136,27 @@ TEST_F(ErrorBoundTest, EndOfBurnIsKeptHoweverWeakTheBurn) {
             (std::vector<uint64_t>{1, 5, 6}));
 }
 
+TEST_F(ErrorBoundTest, PlanUpdatesAreDetailUntilALegStartsOrThePlanEnds) {
+  std::vector<uint64_t> sequences;
+  KeyframeState state;
+  Version head = generate_launch();
+  // One update a second, and the start of its leg; zero for none.
+  for (const int leg_s : {100, 100, 100, 4, 100, 100, 0, 0, 0}) {
+    Version next =
+        generator.make_update(head, generator.continue_motion(head.motion, head.stamp + 1s, {}));
+    v1::VesselAttributes attributes;
+    if (leg_s != 0) {
+      const Motion leg = generator.generate_orbit(kMoon, UniverseTime(1000 * leg_s + 500));
+      *attributes.mutable_flight_plan() = encode_legs({&leg, 1});
+    }
+    next.attributes = std::make_shared<const Attributes>(attributes);
+    if (leg_s != 0 || head.has_legs()) next.write_kind = v1::WRITE_KIND_PLAN_UPDATE;
+    if (select_keyframe(system, options, head, next, state)) sequences.push_back(head.sequence);
+    head = next;
+  }
+  EXPECT_EQ(sequences, (std::vector<uint64_t>{1, 5, 6, 8}));
+}
+
 TEST_F(ErrorBoundTest, NegativeRetentionKeepsEveryVersion) {
   options.exact_retention = -1ms;
   EXPECT_EQ(select_keyframes({0, 0, 0}, 200ms), (std::vector<uint64_t>{1, 2, 3}));

@@ -33,6 +33,35 @@ TEST(RequestValidator, AcceptsValuesAtTheirLimits) {
   EXPECT_EQ(validate_text("sync { subspace_id: 0 }"), "accepted");
 }
 
+TEST(RequestValidator, ChecksEachLegOfAFlightPlan) {
+  const auto validate_legs = [](const std::vector<std::pair<int64_t, std::string>>& legs) {
+    std::string text = "update { vessel_id: 1 update_number: 1 stamp: 10 STATE flight_plan {";
+    for (const auto& [time, motion] : legs)
+      text += fmt::format("legs {{ start_time: {} motion {{ {} }} }}", time, motion);
+    return validate_text(text + "} }");
+  };
+  const std::string landed = "body_id: 5 is_landed: true x_mm: 1737400000";
+  // It is on the surface, and so has crashed after one millisecond.
+  const std::string falling = "body_id: 5 x_mm: 1737000000 vx_um_s: -1000000";
+  EXPECT_EQ(validate_legs({{11, falling}, {12, landed}, {13, falling}}), "accepted");
+  EXPECT_EQ(validate_legs({{11, falling}, {13, landed}}),
+            "INVALID_ARGUMENT: flight_plan.legs[1]: start_time 13 is after the vessel crashes at "
+            "time 12");
+  EXPECT_EQ(validate_legs({{20, landed}, {15, landed}}),
+            "INVALID_ARGUMENT: flight_plan.legs[1]: start_time 15 is not after the previous "
+            "state's time 20");
+  EXPECT_THAT(validate_legs({{10, landed}}), testing::HasSubstr("legs[0]: start_time 10 is not"));
+  EXPECT_THAT(validate_legs({{INT64_MAX, landed}}), testing::HasSubstr("outside the range"));
+  EXPECT_THAT(validate_legs({{11, "body_id: 999"}}), testing::HasSubstr("999"));
+  EXPECT_THAT(validate_legs({{11, landed + " ax_um_s2: 1"}}), testing::HasSubstr("thrust"));
+  EXPECT_EQ(validate_legs(std::vector(9, std::pair<int64_t, std::string>(11, landed))),
+            "LIMIT_EXCEEDED: leg count 9 exceeds max_flight_plan_legs 8");
+  for (const char* request : {"launch { vessel { STATE flight_plan { legs {} } } }",
+                              "separate { vessel_id: 1 STATE flight_plan { legs {} } }"}) {
+    EXPECT_THAT(validate_text(request), testing::HasSubstr("flight_plan.legs[0]"));
+  }
+}
+
 TEST(RequestValidator, NamesTheParameterValueAndLimit) {
   const std::pair<std::string, std::string> cases[] = {
       {"", "INVALID_ARGUMENT: the request's kind is missing"},

@@ -1,6 +1,7 @@
 #include "unit/shard/test_universe.h"
 
 #include "shard/requests/replies.h"
+#include "shard/requests/request_kinds.h"
 
 namespace subspace {
 
@@ -127,7 +128,7 @@ v1::ErrorCode TestUniverse::log_in(TestPlayer& player, uint64_t previous_login_i
 uint64_t TestUniverse::submit(TestPlayer& player, v1::Request request, const Clock& sync_target) {
   if (request.request_id() == 0) request.set_request_id(++player.last_request_id);
   const RequestKey key{player.id, player.client_id, request.request_id()};
-  if (request.has_update()) {
+  if (request.has_update() && !has_plan_update(request)) {
     return apply(player.shard, UpdateCommand{player.id, key.request_id, player.login_id, false,
                                              decode_update(request.update())});
   }
