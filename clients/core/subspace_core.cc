@@ -8,6 +8,8 @@
 #include "host_network.h"
 #include "host_options.h"
 #include "model/reply.h"
+#include "model/version.h"
+#include "planned_flight.h"
 #include "vessel_table.h"
 
 using namespace subspace;
@@ -176,10 +178,18 @@ uint32_t subspace_locate_version(SubspaceClient* client, const void* version, ui
   v1::VesselVersion message;
   std::optional<Location> location;
   if (view.find_solar_system() != nullptr && message.ParseFromString(make_view(version, size)) &&
-      validate_motion(*view.find_solar_system(), get_version_fields(message).motion).ok()) {
+      validate_motion(*view.find_solar_system(), decode_motion_at(message, clamp_time(time)))
+          .ok()) {
     location = view.locate_version(message, clamp_time(time));
   }
   VesselTable table(location.has_value(), client->result);
   if (location) table.add_vessel(message, location);
   return client->result.size();
+}
+
+uint32_t subspace_plan_flight(SubspaceClient* client, const void* flight, uint32_t size) {
+  const Client& source = client->client;
+  return client->store_result(make_planned_flight(source.get_view().find_solar_system(),
+                                                  source.get_settings().max_flight_plan_legs(),
+                                                  make_view(flight, size)));
 }

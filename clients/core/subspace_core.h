@@ -99,6 +99,11 @@ SUBSPACE_API uint32_t subspace_locate_vessel(SubspaceClient* client, uint64_t ve
 SUBSPACE_API uint32_t subspace_locate_version(SubspaceClient* client, const void* version,
                                               uint32_t size, int64_t time);
 
+// Computes the legs of a Flight by patched conics, and returns the size of a PlannedFlight. A write
+// without burns does not need it: subspace_send() attaches its plan.
+SUBSPACE_API uint32_t subspace_plan_flight(SubspaceClient* client, const void* flight,
+                                           uint32_t size);
+
 #ifdef __cplusplus
 }
 #endif

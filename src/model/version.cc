@@ -50,8 +50,10 @@ v1::FlightPlan encode_legs(std::span<const Motion> legs) {
 }
 
 Motion decode_motion_at(const v1::VesselVersion& message, UniverseTime time) {
-  const Motion motion = decode_motion(message.state().motion(),
-                                      UniverseTime(message.stamp() - message.state_age_ms()));
+  // The subtraction wraps, because an application may pass any message.
+  const uint64_t epoch = static_cast<uint64_t>(message.stamp()) - message.state_age_ms();
+  const Motion motion =
+      decode_motion(message.state().motion(), UniverseTime(static_cast<int64_t>(epoch)));
   return FlightPath{motion, decode_legs(message.attributes().flight_plan())}.get_motion(time);
 }
 

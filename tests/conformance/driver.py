@@ -133,6 +133,11 @@ class Driver:
             view[version.vessel_id] = version, parse_location(*location)
         return view
 
+    async def plan_capture(self, state, stamp):
+        version = v1.VesselVersion(state=state, stamp=stamp)
+        [plan] = await self.run_command("plan", encode_hex(version.SerializeToString()))
+        return v1.FlightPlan.FromString(bytes.fromhex(plan[1:]))
+
     async def locate_motion(self, motion, epoch, time):
         version = v1.VesselVersion(stamp=epoch, state=v1.VesselState(motion=motion))
         (word,) = await self.run_command("locate", encode_hex(version.SerializeToString()), time)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import random
 import signal
@@ -16,7 +17,7 @@ from orbit_cases import check_location, generate_case, locate_on_server
 from player import Player, Players, run_for_each_sdk
 from random_messages import fill_randomly
 from scripted_node import ScriptedNode
-from subspace import Client, RequestError, messages as v1
+from subspace import Client, Location, RequestError, messages as v1
 from subspace.orbit import load_solar_system
 
 HOUR_MS = 3_600_000
@@ -135,6 +136,26 @@ async def test_kepler_vectors(drivers, cluster):
 
     async with Players(drivers, cluster) as players:
         await players.run_step(locate_motions)
+
+
+@run_for_each_sdk
+async def test_flight_plan_captures_at_the_moon(player):
+    earth, moon, system = 4, 5, load_solar_system()
+    await player.log_in()
+    stamp = await player.driver.get_stamp()
+    approach = Location(moon, (7e7, 8e6, 0), (-10_000, 0, 0))
+    state = system.convert_to_frame(approach, earth, stamp).to_state()
+    launch = v1.Launch(stamp=stamp, vessel=v1.NewVessel(state=state))
+    probe = (await player.send(launch)).write.vessel_id
+    launched = (await player.send(v1.GetVessel(vessel_id=probe))).vessel.version
+    plan = await player.driver.plan_capture(state, stamp)
+    arrival, capture = plan.legs
+    assert list(launched.attributes.flight_plan.legs) == [arrival]
+
+    await player.send(v1.Update(vessel_id=probe, stamp=stamp, state=state, flight_plan=plan))
+    await player.send(v1.SetFocus(focus=v1.Focus(vessel_id=probe)))
+    _, location = (await player.driver.get_view(capture.start_time + 100 * HOUR_MS))[probe]
+    assert location.body_id == moon and 7e6 < math.hypot(*location.position) < 9e6
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])

@@ -185,6 +185,14 @@ namespace Subspace
             return TakeSingleVessel(NativeCore.subspace_locate_version(_core, bytes, bytes.Length, time));
         }
 
+        /// <summary>The legs of a state with burns. Throws a RequestException if either is impossible.</summary>
+        public PlannedFlight PlanFlight(Flight flight)
+        {
+            byte[] bytes = flight.ToByteArray();
+            var planned = _core.ParseResult<PlannedFlight>(NativeCore.subspace_plan_flight(_core, bytes, bytes.Length));
+            return planned.Error is { } error ? throw new RequestException(error) : planned;
+        }
+
         private Vessel? TakeSingleVessel(int resultSize)
         {
             _singleVessel.CopyResult(_core, resultSize);

@@ -70,6 +70,8 @@ namespace Subspace
         [DllImport(Library)]
         public static extern int subspace_locate_version(NativeCore client, byte[] version, int size, long time);
         [DllImport(Library)]
+        public static extern int subspace_plan_flight(NativeCore client, byte[] flight, int size);
+        [DllImport(Library)]
         private static extern IntPtr subspace_get_result(NativeCore client);
         [DllImport(Library)]
         private static extern void subspace_destroy(IntPtr client);

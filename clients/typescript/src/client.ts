@@ -7,8 +7,11 @@ import {
   type ClientState,
   ClientStateSchema,
   type Event,
+  FlightSchema,
   OptionsSchema,
   OutputSchema,
+  type PlannedFlight,
+  PlannedFlightSchema,
 } from "./generated/subspace/core/core_pb.js";
 import {
   RequestError,
@@ -212,6 +215,14 @@ export class Client {
   ): Vessel | undefined {
     const bytes = toBinary(v1.VesselVersionSchema, create(v1.VesselVersionSchema, version));
     return decodeVessels(this.#core.locateVersion(bytes, time))[0];
+  }
+
+  /** The legs of a state with burns. Throws a `RequestError` if either is impossible. */
+  planFlight(flight: MessageInitShape<typeof FlightSchema>): PlannedFlight {
+    const bytes = toBinary(FlightSchema, create(FlightSchema, flight));
+    const planned = fromBinary(PlannedFlightSchema, this.#core.planFlight(bytes));
+    if (planned.error) throw new RequestError(planned.error);
+    return planned;
   }
 
   #waitForPoll(timeoutMs: number): Promise<void> {

@@ -25,6 +25,7 @@ interface CoreExports {
   subspace_locate_vessels(client: Pointer, time: bigint): number;
   subspace_locate_vessel(client: Pointer, vesselId: bigint, time: bigint): number;
   subspace_locate_version(client: Pointer, ...rest: [...Bytes, time: bigint]): number;
+  subspace_plan_flight(client: Pointer, ...flight: Bytes): number;
 }
 
 let compiledModule: WebAssembly.Module | undefined;
@@ -119,6 +120,14 @@ export class Core {
     return this.#copyResult(
       this.#passBytes(version, (...bytes) =>
         this.#exports.subspace_locate_version(this.#client, ...bytes, time),
+      ),
+    );
+  }
+
+  planFlight(flight: Uint8Array): Uint8Array {
+    return this.#copyResult(
+      this.#passBytes(flight, (...bytes) =>
+        this.#exports.subspace_plan_flight(this.#client, ...bytes),
       ),
     );
   }

@@ -2,7 +2,12 @@ export { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 
 export { Client, type ClientEvents, type ClientOptions } from "./client.js";
 export * as v1 from "./generated/messages.js";
-export type { ChannelError, ClientState } from "./generated/subspace/core/core_pb.js";
+export type {
+  Burn,
+  ChannelError,
+  ClientState,
+  PlannedFlight,
+} from "./generated/subspace/core/core_pb.js";
 export {
   RequestError,
   type RequestInit,

@@ -4,8 +4,10 @@
 
 #include "client/client.h"
 #include "control_channel.h"
+#include "model/version.h"
 #include "net/epoll_loop.h"
 #include "net/tcp_network.h"
+#include "orbit/patched_conics.h"
 
 namespace subspace {
 namespace {
@@ -50,6 +52,16 @@ class Driver final : ClientListener {
         control_.send_answer(tag, encode_hex(reply.SerializeAsString()));
       });
       return std::nullopt;
+    }
+    if (command == "plan") {
+      v1::VesselVersion version;
+      version.ParseFromString(decode_hex(words[2]));
+      const SolarSystem& system = *view.find_solar_system();
+      const Motion motion = decode_version(version).motion;
+      const Motion arrival = plan_flight(system, motion, {}, 1).value().at(0);
+      const Burn burn = find_circularization_burn(system, arrival).value();
+      return encode_hex(
+          encode_legs(plan_flight(system, motion, {&burn, 1}, 2).value()).SerializeAsString());
     }
     if (command == "locate") {
       v1::VesselVersion version;

@@ -4,7 +4,8 @@ import asyncio
 import ssl
 import sys
 
-from subspace import Client, Listener, Options, RequestError, messages as v1
+from subspace import (
+    Client, Listener, Options, RequestError, find_circularization_burn, messages as v1, plan_flight)
 
 
 def encode_hex(data):
@@ -80,6 +81,12 @@ class Driver(Listener):
             version = v1.VesselVersion.FromString(data)
             answer = [format_location(client.view.solar_system.locate(
                 version.state.motion, version.stamp, int(words[1])))]
+        elif command == "plan":
+            version, system = v1.VesselVersion.FromString(data), client.view.solar_system
+            arrival = plan_flight(system, version.state.motion, version.stamp).legs[0]
+            burn = find_circularization_burn(system, arrival.motion, arrival.start_time)
+            plan = plan_flight(system, version.state.motion, version.stamp, [burn])
+            answer = [encode_hex(plan.SerializeToString())]
         elif command == "view":
             answer = [f"{encode_hex(version.SerializeToString())},{version.sequence},"
                       f"{encode_hex(version.state.payload)},"

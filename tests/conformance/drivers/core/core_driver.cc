@@ -65,6 +65,16 @@ class Driver {
       subspace_send(client_, std::stoi(words[0]), bytes.data(), bytes.size(), get_time_ms());
       return std::nullopt;
     }
+    if (command == "plan") {
+      v1::VesselVersion version;
+      version.ParseFromString(bytes);
+      core::Flight flight;
+      *flight.mutable_motion() = version.state().motion();
+      flight.set_stamp(version.stamp());
+      const core::Burn burn = plan_flight(flight).circularization_burn();
+      *flight.add_burns() = burn;
+      return encode_hex(plan_flight(flight).flight_plan().SerializeAsString());
+    }
     if (command == "locate") {
       subspace_locate_version(client_, bytes.data(), bytes.size(), std::stoll(words[3]));
       return format_location(get_vessels().front());
@@ -144,6 +154,13 @@ class Driver {
           format_location(vessel));
     }
     return words;
+  }
+
+  core::PlannedFlight plan_flight(const core::Flight& flight) const {
+    const std::string bytes = flight.SerializeAsString();
+    core::PlannedFlight planned;
+    planned.ParseFromString(get_result(subspace_plan_flight(client_, bytes.data(), bytes.size())));
+    return planned;
   }
 
   std::string_view get_result(uint32_t size) const {

@@ -111,10 +111,18 @@ internal sealed class Driver
             "stamp" => _client!.GetStamp().ToString(Invariant),
             "state" => FormatState(),
             "view" => FormatView(long.Parse(words[2], Invariant)),
+            "plan" => PlanCapture(WireMessage.Parse<VesselVersion>(DecodeHex(words[2]))),
             "locate" => FormatLocation(_client!.LocateVersion(
                 WireMessage.Parse<VesselVersion>(DecodeHex(words[2])), long.Parse(words[3], Invariant))!.Value),
             _ => "",
         });
+    }
+
+    private string PlanCapture(VesselVersion version)
+    {
+        var flight = new Subspace.Core.Flight { Motion = version.State!.Motion, Stamp = version.Stamp };
+        flight.Burns.Add(_client!.PlanFlight(flight).CircularizationBurn!);
+        return EncodeHex(_client.PlanFlight(flight).FlightPlan!.ToByteArray());
     }
 
     private void ConnectClient(string[] words)

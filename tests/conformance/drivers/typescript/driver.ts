@@ -101,6 +101,14 @@ async function runCommand(command: string, words: string[]): Promise<unknown[]> 
       const version = fromBinary(v1.VesselVersionSchema, decodeHex(words[0]));
       return [formatLocation(source.locateVersion(version, BigInt(words[1] ?? "")))];
     }
+    case "plan": {
+      const { state, stamp } = fromBinary(v1.VesselVersionSchema, decodeHex(words[0]));
+      if (!state?.motion) return [];
+      const flight = { motion: state.motion, stamp };
+      const burn = source.planFlight(flight).circularizationBurn;
+      const { flightPlan } = source.planFlight({ ...flight, burns: burn ? [burn] : [] });
+      return flightPlan ? [encodeHex(toBinary(v1.FlightPlanSchema, flightPlan))] : [];
+    }
     case "view":
       return source.locateVessels(BigInt(words[0] ?? "")).map((item) => formatVessel(source, item));
     default:
