@@ -17,3 +17,7 @@ One run at 620 players, with 2 ms between machines and 2 ms syncs, before nodes 
 |---|---|---|---|---|---|---|
 | `update_ack` | 22 | 135 | 225 | 86 | 1,507 | 836 |
 | `landing` | 86 | 442 | 541 | 254 | 5,374 | 1,966 |
+
+`shard_outage` must show that the players of healthy shards carry on. Which bots those are depends on vessel ids, so they change to a copy of
+their cohort after the import. With 300 players, the others' `update_ack` p99 was 28 ms during the outage. Their landings stayed incomplete, and their
+commands and chat for the stopped cell count as infinite.

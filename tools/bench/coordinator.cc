@@ -10,12 +10,14 @@
 
 #include "bench/cpu_layout.h"
 #include "bench/fault_injector.h"
+#include "bench/outage_cohorts.h"
 #include "bench/part_group.h"
 #include "bench/plan_loader.h"
 #include "bench/plan_summary.h"
 #include "bench/population.h"
 #include "bench/recording.h"
 #include "bench/report.h"
+#include "bench/run_directories.h"
 #include "bench/sampler.h"
 #include "bench/worker.h"
 #include "config/text_file.h"
@@ -68,19 +70,9 @@ StatusOr<std::vector<MonitoredProcess>> list_external_nodes(const RunOptions& op
   return nodes;
 }
 
-// The files of an earlier run would be taken for part of this one.
-Status create_empty_directory(std::string_view option_name, const fs::path& directory) {
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (error) return make_file_error("create", directory, error.value());
-  if (fs::is_empty(directory, error)) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("{} {} is not empty", option_name, directory.string()));
-}
-
 class Coordinator {
  public:
-  Coordinator(const RunOptions& options, const Plan& plan, const std::atomic<bool>& is_interrupted)
+  Coordinator(const RunOptions& options, Plan& plan, const std::atomic<bool>& is_interrupted)
       : options_(options),
         plan_(plan),
         is_interrupted_(is_interrupted),
@@ -234,6 +226,11 @@ class Coordinator {
     SUBSPACE_RETURN_IF_ERROR(run_operators(access, "population", part_count, import_part));
     ImportedIds ids = vessel_import.get_ids();
     SUBSPACE_RETURN_IF_ERROR(parts_->share_stations(plan_, ids.stations));
+    if (plan_.scenario.has_fault(FaultKind::kLoseQuorum)) {
+      SUBSPACE_ASSIGN_OR_RETURN(const auto is_stopped,
+                                cluster_->make_cell_filter(ids.stations.back()));
+      move_bots_to_outage_cohorts(ids, is_stopped, plan_);
+    }
     result_.vessel_count = ids.total_count;
     result_.population_s = (get_time() - start_time) / kSecond;
     fmt::print("Created the accounts and {} vessels in {:.1f} s\n", result_.vessel_count,
@@ -365,7 +362,7 @@ class Coordinator {
   }
 
   const RunOptions& options_;
-  const Plan& plan_;
+  Plan& plan_;
   const std::atomic<bool>& is_interrupted_;
   SharedState shared_;
   RecordOptions record_;
@@ -383,41 +380,24 @@ class Coordinator {
 }  // namespace
 
 Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted) {
-  SUBSPACE_ASSIGN_OR_RETURN(const Plan plan, load_plan(options));
+  SUBSPACE_ASSIGN_OR_RETURN(Plan plan, load_plan(options));
   if (options.is_dry_run) {
     fmt::print("{}", format_plan(plan));
     return absl::OkStatus();
   }
+  add_outage_cohorts(plan);
   SUBSPACE_RETURN_IF_ERROR(
       complete_cpu_layout(MachineLimits::read_current(), plan.count_local_bots(), options));
   // A bad path must not cost a whole run.
   if (!options.report_file.empty() && !std::ofstream(options.report_file))
     return make_file_error("write", options.report_file, errno);
 
-  // /tmp may be a memory file system, on which fdatasync costs nothing.
-  const char* temporary_root = std::getenv("TMPDIR");
-  std::string temporary_directory =
-      fs::path(temporary_root != nullptr ? temporary_root : "/var/tmp") / "subspace-bench-XXXXXX";
-  if (::mkdtemp(temporary_directory.data()) == nullptr)
-    return make_file_error("create", temporary_directory, errno);
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string temporary_directory, create_temporary_directory());
   const absl::Cleanup directory_removal = [&] {
     std::error_code ignored_error;
     fs::remove_all(temporary_directory, ignored_error);
   };
-  if (options.data_directory.empty()) options.data_directory = temporary_directory + "/cluster";
-  SUBSPACE_RETURN_IF_ERROR(
-      options.is_aged ? ClusterDirectory::open(options.data_directory).status()
-                      : create_empty_directory("--data-directory", options.data_directory));
-  // Nothing could check the temporary record of one part.
-  if (plan.part.count > 1 && options.record_directory.empty()) options.skips_check = true;
-  if (plan.part.is_observer()) {
-    options.record_directory.clear();
-  } else if (!options.skips_check) {
-    if (options.record_directory.empty())
-      options.record_directory = temporary_directory + "/record";
-    SUBSPACE_RETURN_IF_ERROR(create_empty_directory("--record", options.record_directory));
-  }
-
+  SUBSPACE_RETURN_IF_ERROR(prepare_directories(temporary_directory, options));
   return publish_report(Coordinator(options, plan, is_interrupted).run_scenario(),
                         options.report_file);
 }

@@ -140,6 +140,16 @@ StatusOr<std::vector<NodeId>> ManagedCluster::list_replicas(VesselId vessel) con
   return replicas;
 }
 
+StatusOr<std::function<bool(Slot)>> ManagedCluster::make_cell_filter(VesselId vessel) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::ClusterStatus status, read_status());
+  return [status, vessel](Slot slot) {
+    const auto get_nodes = [&](Slot member) -> const auto& {
+      return status.groups(get_shard(member, status.groups_size() - 1).value).placement().nodes();
+    };
+    return std::ranges::is_permutation(get_nodes(slot), get_nodes(get_slot(vessel)));
+  };
+}
+
 void ManagedCluster::set_blocked_directions(std::set<Direction> directions) {
   proxy_->set_blocked_directions(std::move(directions));
 }

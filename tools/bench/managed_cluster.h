@@ -7,6 +7,7 @@
 #include "bench/scenario.h"
 #include "bench/slow_disks.h"
 #include "bench/thread_monitor.h"
+#include "common/slot.h"
 #include "deployment/local_cluster.h"
 
 namespace subspace::bench {
@@ -40,6 +41,8 @@ class ManagedCluster {
   std::vector<NodeId> list_machine_nodes(NodeId node) const;
   // The replicas of the vessel's shard, with its leader first.
   StatusOr<std::vector<NodeId>> list_replicas(VesselId vessel) const;
+  // Whether a slot's shard has its replicas on the same nodes as the vessel's, at this time.
+  StatusOr<std::function<bool(Slot)>> make_cell_filter(VesselId vessel) const;
   void set_blocked_directions(std::set<Direction> directions);
   // Applies to what `node` sends to other machines, on top of the scenario's conditions.
   void set_link_conditions(NodeId node, const LinkConditions& conditions);

@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "bench/outage_cohorts.h"
 #include "bench/vessels.h"
 #include "model/version.h"
 #include "orbit/trajectory.h"
@@ -57,6 +58,25 @@ TEST(PlanTest, SeedDeterminesTheVessels) {
   };
   EXPECT_TRUE(serialize_vessels(7) == serialize_vessels(7));
   EXPECT_FALSE(serialize_vessels(7) == serialize_vessels(8));
+}
+
+TEST(PlanTest, OnlyBotsOfStoppedSlotsLeaveTheMeasuredCohorts) {
+  Plan plan = make_steady_plan(0.001);
+  plan.scenario.faults.push_back({.kind = FaultKind::kLoseQuorum});
+  add_outage_cohorts(plan);
+  const Plan original = plan;
+  const Slot stopped_slot = get_slot(plan.get_player_id(3));
+  ImportedIds ids{.ships = std::vector(plan.bots.size(), VesselId(1))};
+  ids.ships[40] = VesselId(uint64_t{stopped_slot.value} << kVesselSerialBits);
+  move_bots_to_outage_cohorts(ids, [&](Slot slot) { return slot == stopped_slot; }, plan);
+  for (const BotPlan& bot : plan.bots) {
+    const Cohort& cohort = plan.scenario.cohorts[bot.cohort_index];
+    const std::string& name = plan.scenario.cohorts[original.bots[bot.index].cohort_index].name;
+    const bool is_stopped =
+        bot.index == 40 || get_slot(plan.get_player_id(bot.index)) == stopped_slot;
+    EXPECT_EQ(cohort.name, is_stopped ? name + "_in_outage" : name);
+    EXPECT_EQ(cohort.is_measured, !is_stopped);
+  }
 }
 
 TEST(PlanTest, ImportPartsInterleaveToTheWhole) {
