@@ -87,6 +87,16 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
     ASSERT_EQ(SSL_get_cipher_name(peer_.get()), std::get<0>(GetParam()));
   }
 
+  void complete_tls12_handshake() {
+    SSL_set_max_proto_version(peer_.get(), TLS1_2_VERSION);
+    for (int flight = 0; flight < 4; ++flight) {
+      EXPECT_EQ(receive_at_peer(), "");
+      EXPECT_EQ(decrypt(take_peer_output()), "");
+    }
+    ASSERT_TRUE(session_->is_established()) << session_->get_status();
+    ASSERT_EQ(SSL_version(peer_.get()), TLS1_2_VERSION);
+  }
+
   std::string take_peer_output() {
     std::string bytes(BIO_ctrl_pending(SSL_get_wbio(peer_.get())), '\0');
     BIO_read(SSL_get_wbio(peer_.get()), bytes.data(), static_cast<int>(bytes.size()));
@@ -120,6 +130,43 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
   std::optional<TlsRecordCipher> peer_cipher_;
   std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> peer_;
 };
+
+TEST_P(TlsSessionTest, Tls12ExchangesFullRecordsInFragmentsAndCloses) {
+  complete_tls12_handshake();
+  const std::string text(40'000, 'x');
+  session_->encrypt(text);
+  EXPECT_TRUE(receive_at_peer() == text);
+  const std::string records = encrypt_at_peer(text);
+  std::string received;
+  for (size_t offset = 0; offset < records.size(); offset += 997) {
+    received += decrypt(records.substr(offset, 997));
+  }
+  EXPECT_TRUE(received == text);
+  SSL_shutdown(peer_.get());
+  decrypt(take_peer_output());
+  EXPECT_TRUE(absl::IsUnavailable(session_->get_status()));
+}
+
+TEST_P(TlsSessionTest, Tls12RefusesAChangedRecord) {
+  complete_tls12_handshake();
+  std::string record = encrypt_at_peer("text");
+  record.back() ^= 1;
+  EXPECT_EQ(decrypt(record), "");
+  EXPECT_TRUE(absl::IsFailedPrecondition(session_->get_status())) << session_->get_status();
+  session_->encrypt("after the alert");
+  session_->send_close_notify();
+  EXPECT_EQ(receive_at_peer(), "");
+}
+
+TEST_P(TlsSessionTest, Tls12RefusesRenegotiation) {
+  complete_tls12_handshake();
+  SSL_clear_options(peer_.get(), SSL_OP_NO_RENEGOTIATION);
+  ASSERT_EQ(SSL_renegotiate(peer_.get()), 1);
+  SSL_do_handshake(peer_.get());
+  EXPECT_EQ(decrypt(take_peer_output()), "");
+  ASSERT_FALSE(workspace_.output.empty());
+  EXPECT_EQ(static_cast<TlsContentType>(workspace_.output.front()), TlsContentType::kAlert);
+}
 
 TEST_P(TlsSessionTest, ExchangesDataOfAnySizeInAnyFragments) {
   complete_handshake();
