@@ -74,7 +74,7 @@ class MovingViewNode(ScriptedNode):
 
 
 async def measure_sdk(sdk, welcome, frame_count):
-    """Returns the milliseconds per frame without a view, with one, and with every vessel located."""
+    """Returns the milliseconds per frame: empty, with a view, and with each vessel located."""
     node = MovingViewNode(welcome)
 
     async def measure_load(*frames):
