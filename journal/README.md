@@ -66,6 +66,7 @@
 | [simulated-environment](decisions/simulated-environment.md) | The simulated environment |
 | [simulator](decisions/simulator.md) | The simulator |
 | [slow-nodes](decisions/slow-nodes.md) | Load leaves a slow node |
+| [sparse-huge-pages](decisions/sparse-huge-pages.md) | The gaps of sparse huge pages |
 | [suspension](decisions/suspension.md) | Restarting while another node is absent |
 | [third-vessels-and-frames](decisions/third-vessels-and-frames.md) | Rules that need a third vessel or a second frame |
 | [time-model](decisions/time-model.md) | The time model |

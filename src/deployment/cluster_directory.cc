@@ -237,8 +237,9 @@ ClusterDirectory::ClusterDirectory(const std::filesystem::path& directory,
 Status ClusterDirectory::add_nodes(const std::vector<NodePlan>& plans) {
   if (uses_operator_key_ && !has_file(directory_ / kOperatorKeyFile)) {
     return absl::FailedPreconditionError(
-        fmt::format("{} has no {}; run `subspace cluster upgrade` first", directory_.string(),
-                    kOperatorKeyFile));
+        fmt::format("{} has no {}; run `subspace cluster upgrade` first, or, if the nodes have "
+                    "operator_key_files of their own, copy that key pair to it and to operator.pub",
+                    directory_.string(), kOperatorKeyFile));
   }
   for (const NodePlan& plan : plans) {
     internal::NodeManifest node = make_node_manifest(get_next_node_id(), plan);

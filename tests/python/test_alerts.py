@@ -1,6 +1,7 @@
 """packaging/alerts.yml under Prometheus's own rule tester."""
 
 import json
+import re
 import subprocess
 
 import pytest
@@ -56,3 +57,28 @@ def test_total_outage_is_critical(tmp_path):
     ({"subspace_log_dropped_lines_total": "0+1x60"}, {"SubspaceLogLinesDropped": "warning"})])
 def test_alerts_of_a_host(tmp_path, series, expected_severities):
     expect_alerts(tmp_path, HEALTHY_SERIES | series, expected_severities)
+
+
+def read_benchmark_limits_ms():
+    """By the name of the metric that stands for each wait. Gateways cannot time `definition`."""
+    text = (REPOSITORY / "tools/bench/statistics.h").read_text()
+    names, limits = (re.findall(r"\w+", re.search(table + r"{(.*?)}", text, re.DOTALL)[1])
+                     for table in ("kWaitNames", "kP99LimitsMs"))
+    return {"chat_delivery" if name == "chat" else name: int(limit)
+            for name, limit in zip(names, limits) if int(limit) and name != "definition"}
+
+
+@pytest.mark.parametrize("wait, limit_ms", read_benchmark_limits_ms().items())
+def test_wait_alert_has_the_verdict_of_the_benchmark(tmp_path, wait, limit_ms):
+    alert = {"SubspaceWaitTooLong": "warning"}
+    for late_share, expected_severities in ((0.005, {}), (0.02, alert)):
+        counts = {limit_ms / 1000: 1000 * (1 - late_share), limit_ms / 500: 1000, "+Inf": 1000}
+        series = {f'subspace_wait_seconds_bucket{{wait="{wait}",le="{bound}"}}': f"0+{count}x60"
+                  for bound, count in counts.items()}
+        expect_alerts(tmp_path, HEALTHY_SERIES | series, expected_severities)
+
+
+def test_dashboard_has_the_limits_of_the_benchmark():
+    text = (REPOSITORY / "web/waits_panel.js").read_text()
+    entries = re.findall(r"(\w+): (\d+)", re.search(r"LIMITS_MS = {(.*?)}", text, re.DOTALL)[1])
+    assert {name: int(limit) for name, limit in entries} == read_benchmark_limits_ms()
