@@ -41,7 +41,7 @@ struct Replica final : ServingReplica {
 
 // Gateways that discard their input and return its credit.
 struct Gateways final : PeerNetwork {
-  explicit Gateways(size_t feed_count) : messages(feed_count) {}
+  Gateways(size_t feed_count, uint32_t window) : window_bytes(window), messages(feed_count) {}
 
   Endpoint get_local_endpoint() const override { return kLocalNode; }
   void set_handler(Service, PeerHandler* handler) override { server = handler; }
@@ -58,12 +58,13 @@ struct Gateways final : PeerNetwork {
   internal::FeedRequest& get_request(size_t gateway) { return *messages[gateway].mutable_feed(); }
   void send_requests() {
     for (uint32_t gateway = 0; gateway < messages.size(); ++gateway) {
-      get_request(gateway).mutable_credit()->set_window_bytes(kMaxFeedWindowBytes);
+      get_request(gateway).mutable_credit()->set_window_bytes(window_bytes);
       const std::string encoded = std::exchange(messages[gateway], {}).SerializeAsString();
       SUBSPACE_CHECK(server->on_message(NodeId(gateway), encoded));
     }
   }
 
+  const uint32_t window_bytes;
   PeerHandler* server = nullptr;
   std::vector<internal::FeedServerMessage> messages;
 };
@@ -82,11 +83,13 @@ struct Scene {
 
 class DataNode {
  public:
-  DataNode(uint32_t replica_count, uint32_t feed_count)
+  DataNode(uint32_t replica_count, uint32_t feed_count, uint32_t window_bytes,
+           uint32_t gateways_per_site)
       : replica_count_(replica_count),
         feed_count_(feed_count),
+        gateways_per_site_(gateways_per_site),
         rounds_per_checkpoint_(kCheckpointIntervalS * kRoundsPerSecond / replica_count),
-        gateways_(feed_count) {
+        gateways_(feed_count, window_bytes) {
     settings_.set_shard_count(kShardCount);
     history_.emplace(machine_.get_loop(), *store_, machine_.get_file_system(),
                      SolarSystem::get_built_in(), make_history_options(settings_));
@@ -101,10 +104,11 @@ class DataNode {
       }
       request.set_ends_reopening(true);
     }
-    std::set<std::pair<uint32_t, SubspaceId>> viewpoints;
+    std::set<std::tuple<uint32_t, SubspaceId, uint32_t>> viewpoints;
     for (const BotPlan& bot : plan_.bots) {
       add_player(bot);
-      if (get_gateway(bot) < feed_count_ && viewpoints.emplace(bot.site_index, bot.subspace).second)
+      if (get_gateway(bot) < feed_count_ &&
+          viewpoints.emplace(bot.site_index, bot.subspace, get_gateway(bot)).second)
         reopen_scene(scenes_.emplace_back(&bot));
     }
     SUBSPACE_CHECK(simulation_.run_until([&] { return history_->are_readers_current(); }));
@@ -133,7 +137,7 @@ class DataNode {
 
  private:
   uint32_t get_gateway(const BotPlan& bot) const {
-    return bot.site_index % (kGatewaysPerFeed * feed_count_);
+    return (bot.site_index + bot.index % gateways_per_site_) % (kGatewaysPerFeed * feed_count_);
   }
   static size_t get_replica_index(PlayerId player) {
     return get_shard(get_slot(player), kShardCount).value;
@@ -257,6 +261,7 @@ class DataNode {
 
   const uint32_t replica_count_;
   const uint32_t feed_count_;
+  const uint32_t gateways_per_site_;
   const int64_t rounds_per_checkpoint_;
   const Plan plan_ = make_plan(read_scenario("scenarios/steady.toml").value(), 1);
   Random random_{1};
@@ -280,10 +285,11 @@ class DataNode {
   std::map<std::string, double> cpu_seconds_;
 };
 
-// The arguments are the numbers of replicas and of feeds. Counters are in cores, or per second.
-// "feeds" is the work of the scene loops and the query workers.
+// The arguments are the numbers of replicas and of feeds, the window, and the gateways of a site.
+// Counters are in cores, or per second. "feeds" is the work of the scene loops and the query
+// workers.
 void run_data_node(benchmark::State& state) {
-  DataNode node(state.range(0), state.range(1));
+  DataNode node(state.range(0), state.range(1), state.range(2), state.range(3));
   for (int64_t round = 0; round < (5 + kCheckpointIntervalS) * kRoundsPerSecond; ++round)
     node.run_round();
   node.take_cpu_seconds();
@@ -300,9 +306,11 @@ void run_data_node(benchmark::State& state) {
   state.counters["versions"] = get_rate(&SceneStatistics::sent_version_count);
 }
 BENCHMARK(run_data_node)
-    ->Args({18, 6})
-    ->Args({24, 4})
-    ->Args({24, 128})
+    ->Args({18, 6, kMaxFeedWindowBytes, 1})
+    ->Args({24, 4, kMaxFeedWindowBytes, 1})
+    ->Args({24, 128, kMaxFeedWindowBytes, 1})
+    ->Args({24, 4, kMaxFeedWindowBytes, 8})
+    ->Args({24, 4, 4 * kMinFeedWindowBytes, 8})
     ->Iterations(20 * kRoundsPerSecond);
 
 }  // namespace
