@@ -84,8 +84,8 @@ void FeedServer::prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> v
   const FeedServerContext& context = components_->context;
   context.members.prefetch_slots(vessels);
   context.matcher.prefetch_indexes(vessels);
-  context.members.prefetch_members(vessels);
   context.matcher.prefetch_vessels(vessels);
+  context.members.prefetch_members(vessels);
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
@@ -96,7 +96,6 @@ void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
                      components_->difference_buffer);
   for (Member* member = context.members.find_first_member(version->vessel); member != nullptr;
        member = member->next) {
-    if (member->next != nullptr) prefetch_bytes(member->next, Member::kLiveUpdateBytes);
     member->table.add_write(*member, write);
   }
   context.matcher.add_write(*version, context.write_log_time);

@@ -1,5 +1,9 @@
 #include "scene/stream/member_directory.h"
 
+#include <algorithm>
+
+#include <absl/container/inlined_vector.h>
+
 #include "common/check.h"
 
 namespace subspace {
@@ -25,10 +29,16 @@ void MemberDirectory::prefetch_slots(std::span<const VesselId> vessels) const {
   for (const VesselId vessel : vessels) first_members_.prefetch(vessel);
 }
 
+// Each pass follows one link of every list, so that the cache misses of a pass overlap.
 void MemberDirectory::prefetch_members(std::span<const VesselId> vessels) const {
+  absl::InlinedVector<const Member*, 32> members;
   for (const VesselId vessel : vessels) {
-    if (const Member* member = find_first_member(vessel))
-      prefetch_bytes(member, Member::kLiveUpdateBytes);
+    if (const Member* member = find_first_member(vessel)) members.push_back(member);
+  }
+  while (!members.empty()) {
+    for (const Member* member : members) prefetch_bytes(member, Member::kLiveUpdateBytes);
+    for (const Member*& member : members) member = member->next;
+    members.erase(std::ranges::remove(members, nullptr).begin(), members.end());
   }
 }
 

@@ -9,7 +9,7 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kUpdatesPerClockReading = 32;
+constexpr size_t kUpdatesPerStep = 16;
 // Two-vessel writes are kept apart until their lane has used this many windows.
 constexpr size_t kPairWriteWindowCount = 2;
 
@@ -343,10 +343,30 @@ void MemberTable::send_unsent_write(Lane lane, Member& member) {
 
 void MemberTable::send_update_slice() {
   const TimeSlice slice(context_.loop);
-  for (size_t count = 1; !updates_.is_empty() && output_.has_credit(Lane::kUpdates); ++count) {
-    dequeue_member(updates_.pop_item().vessel, WritePriority::kUpdate);
-    if (count % kUpdatesPerClockReading == 0 && slice.has_expired()) return schedule_sends();
+  while (!updates_.is_empty() && output_.has_credit(Lane::kUpdates)) {
+    std::array<VesselId, kUpdatesPerStep> buffer;
+    const auto vessels = std::span(buffer).first(std::min(buffer.size(), updates_.get_size()));
+    for (VesselId& vessel : vessels) vessel = updates_.pop_item().vessel;
+    prefetch_unsent_writes(vessels);
+    for (const VesselId vessel : vessels) dequeue_member(vessel, WritePriority::kUpdate);
+    if (slice.has_expired()) return schedule_sends();
   }
+}
+
+// A write that has waited for credit has left the cache.
+void MemberTable::prefetch_unsent_writes(std::span<const VesselId> vessels) const {
+  prefetch_slots(vessels);
+  for (const VesselId vessel : vessels) prefetch_object(find_entry(vessel));
+  const auto visit_versions = [&](const auto& visit) {
+    for (const VesselId vessel : vessels) {
+      const Member* member = find_entry(vessel);
+      if (member != nullptr && member->unsent.version) visit(*member->unsent.version);
+    }
+  };
+  visit_versions([](const Version& version) { prefetch_object(&version); });
+  visit_versions([](const Version& version) {
+    prefetch_bytes(version.payload.data(), version.payload.size());
+  });
 }
 
 }  // namespace subspace

@@ -97,6 +97,7 @@ class MemberTable {
   void send_unsent_output(Lane lane, VesselId vessel, Member& member);
   void send_unsent_write(Lane lane, Member& member);
   void send_update_slice();
+  void prefetch_unsent_writes(std::span<const VesselId> vessels) const;
 
   FeedServerContext& context_;
   const std::vector<ShardId>& shards_;
