@@ -60,6 +60,7 @@
 | [request-deduplication](decisions/request-deduplication.md) | Request deduplication |
 | [restart-rule](decisions/restart-rule.md) | The restart rule |
 | [rule-versions](decisions/rule-versions.md) | Changing rules under a replicated log |
+| [scene-loops](decisions/scene-loops.md) | View work on loops of its own, and query workers |
 | [scenes](decisions/scenes.md) | Scenes |
 | [scheduling-classes](decisions/scheduling-classes.md) | Scheduling classes |
 | [shared-tables](decisions/shared-tables.md) | One table per scene and subspace |

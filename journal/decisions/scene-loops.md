@@ -55,4 +55,23 @@ Matching and resumption became urgent when late, and a resumption that outlasted
 
 A write visited every feed of its shard, and a cached 64-bit mask spared most of the look-ups. The members of one vessel are now a list across the feeds.
 
+The first version prefetched only the head of each list. That was invisible in the node benchmark, whose sites each had one gateway, and
+4% of the loop in `combined`. Each level of the lists is now prefetched in one pass.
+
+## A queue that could not drain
+
+A feed sent differences only while its queue was empty. Once one write had waited for credit, all later ones queued behind it and
+went as whole versions, about six times the bytes, which kept the credit exhausted. The node benchmark showed this by accident: with shared
+members and the largest window, it sent 218,000 versions a second of 309,000. A single waiting update now keeps its difference.
+The encoding is wasted if a second write replaces the first, which costs 6% under a lasting overload.
+
+## Not done
+
+- **A time test in the matcher's filter.** A write affects no earlier subspace, so about half of the scenes are irrelevant. But a match visits
+  62 blocks, of which 27 pass the plane, 9 the radius and 1.2 the phase. Times are mixed within a block, so the test would spare only the
+  later stages: 1.5% of the loop by estimate. Shells are too small to split by time.
+- **Keeping a scene across a short warp.** The workload's warps last 24.5 s at 10 to 100,000 times, so few end within a window of 100 to 150 s.
+- **Feeds by pointer within a process.** Encoding a difference is 2% of the loop, and the gateway keeps that encoding for its clients.
+  Serializing the feed's messages was not among the 58 largest entries of the profile.
+
 The measurements are in [scene-loops](../measurements/scene-loops.md).

@@ -57,10 +57,10 @@ void FeedOutput::add_run(Lane lane, const RunHeader& header, std::span<const Ver
   end_run(lane, start, versions.size());
 }
 
-void FeedOutput::add_difference_run(std::string_view run) {
+void FeedOutput::add_difference_run(Lane lane, std::string_view run) {
   const size_t start = begin_run();
   runs_.append(run);
-  end_run(Lane::kUpdates, start, 1);
+  end_run(lane, start, 1);
 }
 
 size_t FeedOutput::begin_run() {

@@ -44,7 +44,7 @@ class FeedOutput {
   // The run is flushed within a few milliseconds, so that writes share a send.
   void add_run(Lane lane, const RunHeader& header, std::span<const VersionPtr> versions,
                bool has_attributes = true);
-  void add_difference_run(std::string_view run);
+  void add_difference_run(Lane lane, std::string_view run);
 
   // At the end of this loop iteration, for what a landing may be waiting for.
   void request_flush();

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct UnsentWrite {
   uint64_t first_sequence = 0;
   UniverseTime first_stamp;
   ClusterTime first_log_time;
+  // Empty unless the write is a single update of a head that the gateway has been sent.
+  std::string difference_run;
 };
 
 // What one feed knows about a vessel that belongs to some of its scenes and watches.

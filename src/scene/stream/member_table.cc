@@ -178,15 +178,19 @@ void MemberTable::add_write(Member& member, AppliedWrite& write) {
   if (unsent.version) {
     context_.statistics.coalesced_write_count += unsent.priority == WritePriority::kUpdate;
     unsent.has_several_pair_times |= unsent.version->pair_time != version->pair_time;
+    unsent.difference_run.clear();
   } else if (priority == WritePriority::kUpdate && can_bypass_queue(member)) {
     // The version is copied now, while it is in the processor's cache.
     if (has_base && write.has_difference())
-      return output_.add_difference_run(write.get_difference_run());
+      return output_.add_difference_run(Lane::kUpdates, write.get_difference_run());
     return output_.add_run(Lane::kUpdates, header, {&version, 1}, needs_attributes);
   } else {
     unsent = {.first_sequence = version->sequence,
               .first_stamp = version->stamp,
               .first_log_time = context_.write_log_time};
+    // A whole version takes several times the credit, so a queue of those would not drain.
+    if (priority == WritePriority::kUpdate && has_base && write.has_difference())
+      unsent.difference_run = write.get_difference_run();
   }
   unsent.version = version;
   unsent.priority = std::max(unsent.priority, priority);
@@ -326,6 +330,8 @@ void MemberTable::send_unsent_write(Lane lane, Member& member) {
   const UnsentWrite& unsent = member.unsent;
   if (!unsent.version) return;
   const VersionPtr version = std::exchange(member.unsent.version, nullptr);
+  if (!unsent.difference_run.empty())
+    return output_.add_difference_run(lane, std::exchange(member.unsent.difference_run, {}));
   RunHeader header{.vessel = version->vessel,
                    .time = unsent.first_stamp,
                    .first_sequence = unsent.first_sequence,
@@ -357,16 +363,18 @@ void MemberTable::send_update_slice() {
 void MemberTable::prefetch_unsent_writes(std::span<const VesselId> vessels) const {
   prefetch_slots(vessels);
   for (const VesselId vessel : vessels) prefetch_object(find_entry(vessel));
-  const auto visit_versions = [&](const auto& visit) {
-    for (const VesselId vessel : vessels) {
-      const Member* member = find_entry(vessel);
-      if (member != nullptr && member->unsent.version) visit(*member->unsent.version);
-    }
-  };
-  visit_versions([](const Version& version) { prefetch_object(&version); });
-  visit_versions([](const Version& version) {
-    prefetch_bytes(version.payload.data(), version.payload.size());
-  });
+  for (const VesselId vessel : vessels) {
+    const Member* member = find_entry(vessel);
+    if (member == nullptr) continue;
+    prefetch_object(member->unsent.version.get());
+    prefetch_bytes(member->unsent.difference_run.data(), member->unsent.difference_run.size());
+  }
+  for (const VesselId vessel : vessels) {
+    const Member* member = find_entry(vessel);
+    if (member != nullptr && member->unsent.version && member->unsent.difference_run.empty())
+      prefetch_bytes(member->unsent.version->payload.data(),
+                     member->unsent.version->payload.size());
+  }
 }
 
 }  // namespace subspace

@@ -182,6 +182,26 @@ TEST_F(FeedCreditTest, LiveUpdateOmitsTheUnchangedPayload) {
   EXPECT_LT(gateway.run_bytes - previous_bytes, 64);
 }
 
+TEST_F(FeedCreditTest, UpdateThatWaitsForCreditStillOmitsTheUnchangedPayload) {
+  update_crowd();
+  run_with_credit(500ms, 2ms);
+  const size_t previous_bytes = gateway.run_bytes;
+  // These use up the window, so all others wait.
+  const auto [changed, unchanged] =
+      std::pair(std::span(crowd).first(50), std::span(crowd).last(350));
+  for (const VesselId vessel : changed) write_new_payload(vessel);
+  for (const VesselId vessel : unchanged) {
+    Version version = make_next_version(vessel, v1::WRITE_KIND_UPDATE);
+    version.payload = find_version(vessel)->payload;
+    commit_version(version);
+  }
+  simulation.run_for(100ms);
+  ASSERT_FALSE(has_head(unchanged.front()));
+  run_with_credit(500ms, 2ms);
+  for (const VesselId vessel : crowd) EXPECT_TRUE(has_head(vessel));
+  EXPECT_LT(gateway.run_bytes - previous_bytes, changed.size() * 600 + unchanged.size() * 64);
+}
+
 TEST_F(FeedCreditTest, OnlyRepeatedCorrectionsAreDelayed) {
   const VesselId vessel = launch_on_first_shard({-200e3, 0, 0});
   const UniverseTime later = get_time() + 20s;
