@@ -25,7 +25,7 @@ loop and four gateway loops. One machine is killed at 102 s. It precedes the las
 | | this run | release, in [time-accounting](time-accounting.md) |
 |---|---|---|
 | `update_ack` p99, worst 30 s window | 369 ms | |
-| the same after the kill and the reconnections | 40 ms | |
+| the same in the last phase, after the reconnections | 40 ms | |
 | longest write gap, view gap | 9.8 s, 29.3 s | 39 s, 39 s |
 | memory | 14.6 GiB | 19.2 GiB |
 | commit loop, busy over the run | 55 to 57% | |
@@ -46,6 +46,7 @@ The run misses its waits after the kill. The gateway loops were 88 to 92% busy t
 ## The node benchmark
 
 `bench_node_benchmark`, on the saturated machine. `apply` does not change between the rows, so the ratio removes most of the noise.
+Unlike a node it has no huge pages, so it may overstate what prefetching gains.
 
 | change | shards, feeds, gateways per site, window | `feeds`, cores | `feeds` / `apply` | versions sent per second |
 |---|---|---|---|---|
@@ -61,7 +62,7 @@ In the profile of the fourth row, relative to `apply`, the prefetching took the 
 
 ## Checks
 
-- The simulator, with 0 to 2 scene loops and a queue of 4 KiB in some seeds: 289 of 290 seeds passed, over three commits. The queue overflowed in 15 of 100.
+- The simulator, with 0 to 2 scene loops and a queue of 4 KiB in some seeds: 337 of 338 seeds passed, over four commits. The queue overflowed in 15 of 100.
   The other seed ended with a replica that had not caught up behind a cut link, and was not diagnosed.
 - Six planted bugs in this code were found: `skip_match_log_replay` and `keep_index_after_overflow`, which are new, `read_from_isolated_replica`
   (at seed 115), `ignore_frame_across_boundary`, `skip_landing_barrier` and `ignore_lagging_feeds`.
