@@ -33,7 +33,7 @@ struct NodeDependencies {
   Callback<Milliseconds()> get_real_time;
   // Null if the node has none.
   ObjectStore* object_store = nullptr;
-  // The jobs that a background queue of `loop` has finished.
+  // Changes with every job of a background queue of `loop`, and stands still while one is blocked.
   Callback<uint64_t(BackgroundQueue)> get_finished_job_count;
   // Loops on other threads, which run only between Node::open() and the node's destruction. Work
   // that has none runs on the main loop.

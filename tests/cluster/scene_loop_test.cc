@@ -13,8 +13,11 @@ class SceneLoopTest : public SimulatedClusterTest {
     options_.node.history.max_queued_change_bytes = 64 << 10;
   }
 
-  uint64_t count_served_feeds() {
-    return get_cluster().find_node(kNode)->find_data_services()->scenes.get_statistics().feed_count;
+  uint64_t count_served_feeds(NodeId node) {
+    return get_cluster().find_node(node)->find_data_services()->scenes.get_statistics().feed_count;
+  }
+  uint64_t count_other_feeds() {
+    return count_served_feeds(NodeId(2)) + count_served_feeds(NodeId(3));
   }
 
   void set_scene_loops_paused(bool is_paused) {
@@ -31,7 +34,8 @@ TEST_F(SceneLoopTest, HungSceneLoopsDelayNoWriteAndGetTheirFeedsBackAfterwards) 
   BlockingClient& viewer = connect_to_node({PlayerId(2)}, 0);
   EXPECT_GRANTED(viewer.set_focus(make_surface_focus()));
   run_for(5s);
-  ASSERT_EQ(count_served_feeds(), 2);
+  ASSERT_EQ(count_served_feeds(kNode), 2);
+  ASSERT_EQ(count_other_feeds(), 4);
 
   set_scene_loops_paused(true);
   const VesselId vessel = pilot.launch(make_landed_vessel(100)).value();
@@ -45,11 +49,12 @@ TEST_F(SceneLoopTest, HungSceneLoopsDelayNoWriteAndGetTheirFeedsBackAfterwards) 
     ASSERT_EQ(viewer.get_view().get_status(), v1::VIEW_STATUS_COMPLETE) << "update " << count;
   }
   const VesselId missed_vessel = import_vessels({make_landed_vessel(200)})[0];
+  ASSERT_EQ(count_other_feeds(), 6);
 
   set_scene_loops_paused(false);
+  ASSERT_TRUE(wait_until([&] { return count_other_feeds() == 4; }, 15s));
   run_for(1s);
-  ASSERT_EQ(count_served_feeds(), 0);
-  ASSERT_TRUE(wait_until([&] { return count_served_feeds() == 2; }, 15s));
+  ASSERT_EQ(count_served_feeds(kNode), 2);
   // A new scene queries the index, which has to include what the loops have missed.
   EXPECT_GRANTED(viewer.set_focus(v1::Focus()));
   run_for(5s);
