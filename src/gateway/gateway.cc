@@ -167,14 +167,17 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
       if (connection.is_open()) admit_player(connection, identity, login, result);
     };
     return connection.start_session(
-        std::make_unique<AffinityLookup>(context_, identity.player, login.focus(), resume),
+        std::make_unique<AffinityLookup>(context_, identity.player, login, resume),
         /*is_operator=*/false);
   }
   if (!login.declines_redirect()) {
     const std::string_view address = is_shedding_players()
                                          ? redirects_.choose_exit_address(player)
                                          : redirects_.choose_login_address(player);
-    if (!address.empty()) return connection.redirect_login(address);
+    if (!address.empty()) {
+      if (affinity) connection.add_routing_hint(*affinity);
+      return connection.redirect_login(address);
+    }
   }
   if (is_draining_ && !redirects_.choose_exit_address(player).empty())
     return connection.disconnect(make_drain_error());
@@ -272,6 +275,12 @@ bool Gateway::visit_for_redirect(Client& client) {
   if (!client.shard || !client.connection->is_logged_in()) return true;
   const RedirectPolicy::Player player = describe_player(client);
   client.connection->set_standby_address(redirects_.choose_standby_address(player));
+  // After a failure, a look-up would wait for elections and time out, which scatters the crews.
+  if (player.affinity && (loop_placement_ || redirects_.needs_affinity()) &&
+      std::exchange(client.hinted_crew_key, player.affinity->crew_key) !=
+          player.affinity->crew_key) {
+    client.connection->add_routing_hint(*player.affinity);
+  }
   // A client on WebSocket or behind a load balancer follows no redirect, but it reconnects.
   if (!is_draining_) client.exit_deadline = MonotonicTime::max();
   if (now >= client.exit_deadline) {

@@ -56,6 +56,7 @@ class Gateway final : private ClientConnection::Owner {
     // Players only.
     std::optional<ShardId> shard;
     PlayerId player;
+    uint64_t hinted_crew_key = 0;
     MonotonicTime next_redirect_time;
     MonotonicTime exit_deadline = MonotonicTime::max();
   };

@@ -72,6 +72,7 @@ void ClusterLink::start_login(const std::string& address, bool declines_redirect
   *login.mutable_focus() = owner_.prepare_login_focus();
   login.set_declines_redirect(declines_redirect);
   login.set_previous_login_id(login_id_);
+  login.set_routing_hint(routing_hint_);
   login.set_accepts_differences(options_.accepts_differences);
   login.set_requests_bodies(options_.mirrors_view);
   login.set_accepts_degraded_views(options_.accepts_degraded_views);
@@ -101,6 +102,7 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
     keepalive_interval_ = get_client_keepalive_interval(
         frame.has_settings() ? frame.settings() : frame.welcome().settings());
   }
+  if (!frame.routing_hint().empty()) routing_hint_ = frame.routing_hint();
   if (!frame.addresses().empty()) policy_.record_addresses(frame);
   if (frame.has_welcome() || !frame.standby_address().empty())
     policy_.record_standby_address(frame.standby_address());

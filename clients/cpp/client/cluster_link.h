@@ -70,6 +70,7 @@ class ClusterLink final : private NodeConnection::Owner {
 
   uint64_t client_id_;
   uint64_t login_id_ = 0;
+  std::string routing_hint_;
   uint64_t connection_count_ = 0;
   // Empty until ClientOptions::token has been replaced.
   std::string refreshed_token_;

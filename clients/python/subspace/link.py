@@ -63,6 +63,7 @@ class ClusterLink:
         self._policy = FailoverPolicy(urls)
         self._client_id = secrets.randbits(64) | 1
         self._login_id = 0
+        self._routing_hint = b""
         self._connection_count = 0
         self._welcome_time: float | None = None
         # Of the last connection that was welcomed.
@@ -111,6 +112,8 @@ class ClusterLink:
             self._policy.record_late_frame()
         if connection is self._candidate and frame.HasField("welcome"):
             self._accept_welcome(connection, frame.welcome)
+        if frame.routing_hint:
+            self._routing_hint = frame.routing_hint
         if frame.addresses or frame.standby_address or frame.HasField("welcome"):
             self._record_addresses(connection, frame)
         if connection is self.active:
@@ -166,6 +169,7 @@ class ClusterLink:
         login = v1.Login(
             protocol_version=PROTOCOL_VERSION, token=self._token, client_id=self._client_id,
             focus=self._owner.prepare_login_focus(), declines_redirect=declines_redirect,
+            routing_hint=self._routing_hint,
             previous_login_id=self._login_id, accepts_differences=self._options.accepts_differences,
             accepts_degraded_views=self._options.accepts_degraded_views)
         if self._candidate:

@@ -124,6 +124,11 @@ void ClientConnection::suggest_redirect(std::string_view address) {
   schedule_frame(Urgency::kDelivery);
 }
 
+void ClientConnection::add_routing_hint(const Affinity& affinity) {
+  append_bytes_field(v1::ServerFrame::kRoutingHintFieldNumber, encode_routing_hint(affinity),
+                     pending_fields_);
+}
+
 void ClientConnection::set_standby_address(std::string_view address) {
   if (address.empty() || address == standby_address_) return;
   standby_address_ = address;

@@ -54,6 +54,8 @@ class ClientConnection final : private ConnectionHandler,
   void suggest_redirect(std::string_view address);
   // The next frame states it, if it is new and not empty.
   void set_standby_address(std::string_view address);
+  // The next frame carries it.
+  void add_routing_hint(const Affinity& affinity);
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
   void advertise_addresses() { has_unsent_addresses_ = true; }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <initializer_list>
 
+#include "common/bytes.h"
 #include "orbit/vector.h"
 
 namespace subspace {
@@ -50,6 +51,19 @@ Affinity compute_affinity(const Motion& focus, SubspaceId subspace) {
 Affinity compute_affinity(PlayerId player) {
   const uint64_t key = hash_integers({static_cast<int64_t>(player.value)});
   return {key, key};
+}
+
+std::string encode_routing_hint(const Affinity& affinity) {
+  std::string hint;
+  append_big_endian(hint, affinity.site_key);
+  append_big_endian(hint, affinity.crew_key);
+  return hint;
+}
+
+std::optional<Affinity> decode_routing_hint(std::string_view hint) {
+  if (hint.size() != 2 * sizeof(uint64_t)) return std::nullopt;
+  ByteReader reader(hint);
+  return Affinity{reader.read_big_endian<uint64_t>(), reader.read_big_endian<uint64_t>()};
 }
 
 uint64_t compute_rank(uint64_t key, NodeId node) {

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
 
 #include "orbit/motion.h"
 
@@ -21,6 +24,10 @@ struct Affinity {
 Affinity compute_affinity(const Motion& focus, SubspaceId subspace);
 // For a player without a focus.
 Affinity compute_affinity(PlayerId player);
+
+// A client may forge a hint. That selects only among the gateways that have capacity.
+std::string encode_routing_hint(const Affinity& affinity);
+std::optional<Affinity> decode_routing_hint(std::string_view hint);
 
 // The rank of `node` in rendezvous hashing.
 uint64_t compute_rank(uint64_t key, NodeId node);

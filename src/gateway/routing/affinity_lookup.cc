@@ -10,15 +10,17 @@ constexpr Duration kLookupTimeout = 250ms;
 
 }  // namespace
 
-AffinityLookup::AffinityLookup(GatewayContext& context, PlayerId player, const v1::Focus& focus,
+AffinityLookup::AffinityLookup(GatewayContext& context, PlayerId player, const v1::Login& login,
                                Callback<void(const Affinity&)> on_done)
     : context_(context),
       fallback_(compute_affinity(player)),
       on_done_(std::move(on_done)),
       timeout_timer_(context.loop, [this] { finish_lookup(fallback_); }),
       tasks_(context.loop) {
-  if (focus.centre_case() == v1::Focus::CENTRE_NOT_SET) {
-    finish_lookup(fallback_);
+  const v1::Focus& focus = login.focus();
+  const std::optional<Affinity> hinted = decode_routing_hint(login.routing_hint());
+  if (hinted || focus.centre_case() == v1::Focus::CENTRE_NOT_SET) {
+    finish_lookup(hinted.value_or(fallback_));
     return;
   }
   timeout_timer_.start(kLookupTimeout);

@@ -111,7 +111,7 @@ TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayLoops) {
   expect_grouped_players(750);
 
   cluster_->kill_node(NodeId(1));
-  simulation_.run_for(30s);
+  simulation_.run_for(6s);
   expect_grouped_players(950);
   SUBSPACE_ASSERT_OK(cluster_->restart_node(NodeId(1)));
   simulation_.run_for(60s);
