@@ -224,9 +224,11 @@ void PlayerViewer::prefetch_wake(int level) const {
   if (state_ == State::kStreaming && !is_frame_requested_) view_->prefetch_pass();
 }
 
-// In a large scene, near vessels cause a frame in every delivery delay anyway.
+// A landing must not step back behind this version, so its barrier has to follow the update. That
+// of a prepared landing may not. In a large scene, near vessels cause the frames anyway.
 void PlayerViewer::offer_update(const VesselUpdate& update, uint64_t sequence) {
-  if (state_ != State::kStreaming || is_expensive_ || update.motion.epoch > host_.get_time())
+  if (state_ != State::kStreaming || prepared_ || is_expensive_ ||
+      update.motion.epoch > host_.get_time())
     return;
   view_->offer_update(update, sequence);
 }

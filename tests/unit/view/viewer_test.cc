@@ -112,6 +112,21 @@ TEST_F(ViewerTest, OwnUpdateSharesTheFrameOfItsReplyAndCausesNoOther) {
   EXPECT_EQ(player.frame_count, initial_frame_count + 20);
 }
 
+TEST_F(ViewerTest, PreparedLandingDoesNotStepBackBehindAnOwnUpdate) {
+  apply_thrust(ship, 1);
+  bool is_assembled = false;
+  player.viewer->prepare_landing(player.clock, make_focus(ship), [&] { is_assembled = true; });
+  simulation.run_for(300ms);
+  ASSERT_TRUE(is_assembled);
+  apply_delay = 200ms;
+  apply_thrust(ship, 1);
+  acknowledge_update(*this, ship, player);
+  const uint64_t shown_sequence = player.view.at(ship)->sequence;
+  player.viewer->adopt_prepared_landing();
+  ASSERT_TRUE(player.wait_for_landing());
+  EXPECT_GE(player.view.at(ship)->sequence, shown_sequence);
+}
+
 TEST_F(ViewerTest, OwnUpdateAwaitsTheFeedAfterAnEventAGapOrAJumpAndInTheFuture) {
   const auto expect_no_early_version = [&] {
     const VersionPtr shown = player.view.at(ship);
