@@ -17,5 +17,9 @@ among processes that share no memory and no clock, with no agent on the machines
 uncertainty was 0.6 to 1.1 ms and the drift -0.7 to 0.1 ms. The merged report met every wait, and the records together had no violation. One record
 alone has violations, as it must: the other parts' trades are missing. It has not run on several machines yet.
 
+**A faster ramp took longer.** Twelve parts with 1,800 bots in all first rounded their rates up to 1,200 logins a second in sum. The ramp then took
+26 to 33 s, most of it for the last third of the bots, probably because refused logins back off. At 300 a second it took 5 s. The full-size ramp, planned for
+24 s, takes 55 s, so a lower `ramp_logins_per_node_second` may shorten it too. That was not tried.
+
 **Open.** A check needs all parts' records, so there is no checked sample of a large run. Each part allocates the per-bot tables of the whole plan,
 about 0.8 GB at 600,000 players.

@@ -283,25 +283,26 @@ class Coordinator {
     return absl::OkStatus();
   }
 
-  // Each part proposes a time, and the latest wins.
+  // All parts reach the same result, also if one of them is too late for --start-at.
   StatusOr<MonotonicTime> choose_start_time() const {
-    const MonotonicTime now = get_time();
-    MonotonicTime proposal =
+    const Duration now = get_time().time_since_epoch() + clock_.offset;
+    const Duration ready_time =
         now + to_duration(plan_.scenario.warmup_s) + (options_.part ? kPartStartDelay : 0s);
-    if (options_.start_unix_time_s) {
-      const MonotonicTime requested_time = now + to_duration(*options_.start_unix_time_s) -
-                                           std::chrono::system_clock::now().time_since_epoch();
-      if (requested_time < proposal) {
-        return absl::DeadlineExceededError(
-            fmt::format("the ramp and the warm-up end {:.1f} s after --start-at",
-                        (proposal - requested_time) / kSecond));
-      }
-      proposal = requested_time;
-    }
+    const Duration proposed_time = options_.start_unix_time_s
+                                       ? now + to_duration(*options_.start_unix_time_s) -
+                                             std::chrono::system_clock::now().time_since_epoch()
+                                       : ready_time;
     SUBSPACE_ASSIGN_OR_RETURN(
-        const auto proposals,
-        parts_->exchange_values("start", {(proposal + clock_.offset).time_since_epoch() / 1ns}));
-    return MonotonicTime(Duration(std::ranges::max(proposals).at(0))) - clock_.offset;
+        const auto times,
+        parts_->exchange_values("start", {ready_time / 1ns, proposed_time / 1ns}));
+    const auto find_latest = [&](size_t index) {
+      return Duration(
+          std::ranges::max(times, {}, [=](const auto& part) { return part.at(index); })[index]);
+    };
+    if (find_latest(0) <= find_latest(1)) return MonotonicTime(find_latest(1) - clock_.offset);
+    return absl::DeadlineExceededError(
+        fmt::format("the ramp and the warm-up end {:.1f} s after --start-at",
+                    (find_latest(0) - find_latest(1)) / kSecond));
   }
 
   // Without a FaultInjector, all faults are somebody else's work.

@@ -122,7 +122,8 @@ size_t count_loaded_cpus(const MachineLimits& machine, size_t bot_count,
                          const RunOptions& options) {
   const size_t cpu_count =
       options.server_cpus.empty() ? machine.cpus.size() / 2 : options.server_cpus.size();
-  return std::min(divide_rounding_up(bot_count, kBotsPerServerCpu), cpu_count);
+  return std::min(divide_rounding_up(bot_count, kBotsPerServerCpu),
+                  cpu_count * options.part.value_or(RunPart()).count);
 }
 
 Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options) {

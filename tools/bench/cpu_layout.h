@@ -25,7 +25,8 @@ struct MachineLimits {
 Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario,
                                size_t server_cpu_count = 0);
 
-// The CPUs that the load can keep busy: one per 3,750 bots, up to those that nodes may use.
+// The CPUs that the load can keep busy: one per 3,750 bots, up to those that nodes may use. Each
+// part of a run is taken to add as many of those.
 size_t count_loaded_cpus(const MachineLimits& machine, size_t bot_count, const RunOptions& options);
 
 // Fills in whichever of worker_count, bot_cpus and server_cpus the command line left out. Fails if

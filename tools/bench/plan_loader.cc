@@ -47,9 +47,8 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   const MachineLimits machine = MachineLimits::read_current();
   SUBSPACE_RETURN_IF_ERROR(complete_cluster_layout(machine, plan.bots.size(), plan.scenario,
                                                    options.server_cpus.size()));
-  plan.server_cpu_count = std::max<size_t>(
-      plan.scenario.node_count,
-      plan.part.count * count_loaded_cpus(machine, plan.bots.size() / plan.part.count, options));
+  plan.server_cpu_count = std::max<size_t>(plan.scenario.node_count,
+                                           count_loaded_cpus(machine, plan.bots.size(), options));
   return plan;
 }
 

@@ -27,6 +27,8 @@ TEST(CpuLayoutTest, LoadedCpusFollowTheBotsUpToTheServerCpus) {
   const MachineLimits machine{list_cpus(0, 31), 20'000};
   EXPECT_EQ(count_loaded_cpus(machine, 30'000, {}), 8);
   EXPECT_EQ(count_loaded_cpus(machine, 90'000, {}), 16);
+  EXPECT_EQ(count_loaded_cpus(machine, 1800, {.part = RunPart{1, 12}}), 1);
+  EXPECT_EQ(count_loaded_cpus(machine, 600'000, {.part = RunPart{1, 12}}), 160);
   EXPECT_EQ(count_loaded_cpus(machine, 90'000, {.server_cpus = list_cpus(0, 19)}), 20);
 }
 
