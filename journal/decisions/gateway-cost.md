@@ -54,7 +54,8 @@ The one avoidable cause was the pilot's own version, which the feed brings a rou
 - **Build the version for the pilot alone** (chosen). The gateway has the update, the reply has its sequence, and the successor of an update
   inherits everything else. It applies only if the client holds the direct predecessor, and the update is no jump.
 
-In two checked runs side by side with 2,400 players, frames fell from 17,087 to 16,036 a second, and bytes by 3%.
+In two checked runs side by side with 2,400 players, frames fell from 17,087 to 16,036 a second, and bytes by 3%. Its gain in CPU was not timed;
+frames are about two thirds of a gateway, which suggests up to 4%. It caused [one bug](../bugs/sync-steps-back-behind-own-update.md).
 
 ## Each change's own gain
 
