@@ -29,7 +29,7 @@ The C++ SDK uses the core as C++, not through the C ABI, for the same reason: th
 
 ## The ABI
 
-Requests, replies, events, options and state cross it as encoded protobuf, so it has 16 functions whatever the protocol gains. Only the view is different. Passing 256 decoded versions to JavaScript
+Requests, replies, events, options and state cross it as encoded protobuf, so a new request adds nothing to its 16 functions. (The flight planner, which is local, became the 17th.) Only the view is different. Passing 256 decoded versions to JavaScript
 would mean about 3,000 `BigInt`s a frame, of which a renderer needs almost none. So the view event omits plain updates, and one call writes all positions into an array of fixed records.
 
 TypeScript uses Protobuf-ES. C# has a generator of its own: NuGet is no source for the build, and a package without `Google.Protobuf.dll` cannot conflict with another copy in a Unity project.
@@ -74,3 +74,8 @@ The module has 539 KB, and 160 KB with gzip. `--export-dynamic` had kept much of
 
 The nodes protect TLS 1.3 records with their own record layer, to save memory. A TLS 1.2 session keeps OpenSSL's connection object instead, and is fed one record at a time, so that the limit on empty records still
 applies. A second record layer of our own was not worth it for Mono and old proxies. The memory of such a connection was not measured. Peers still need TLS 1.3.
+
+## The suite
+
+All ten drivers take each step of a case together, on one cluster, because the cases mostly wait. `pytest tests/conformance` took 158 s and 165 s on the loaded 32-core machine; it was not timed on two cores.
+It found one server bug: a login that moved to another gateway loop got no bodies, because the request was kept in the connection that the move replaces.
