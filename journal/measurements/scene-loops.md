@@ -67,3 +67,4 @@ In the profile of the fourth row, relative to `apply`, the prefetching took the 
 - Six planted bugs in this code were found: `skip_match_log_replay` and `keep_index_after_overflow`, which are new, `read_from_isolated_replica`
   (at seed 115), `ignore_frame_across_boundary`, `skip_landing_barrier` and `ignore_lagging_feeds`.
 - `faults --scale 0.003` for 100 s under ThreadSanitizer, with two scene loops: no violation. Its three reports were all within RocksDB, which is not instrumented.
+- `combined_machine_loss --scale 0.03` for 135 s with two scene loops per node, checked, on the saturated machine: no violation.
