@@ -39,3 +39,18 @@ speed and the strongest gravity could close it. In Python, a lunar transfer take
 
 The checker treats a plan update as an update, with its own code for legs. It does not judge a vessel between landings while a leg has started within the lag.
 The simulator's legs jump between sites within seconds, in up to 90% of a seed's states.
+
+## Results
+
+On a saturated 32-core machine, so no latency here means anything.
+
+| run | result |
+|---|---|
+| Simulator, seeds 1,001 to 1,300 | all pass; 25,860 plan updates checked, in 225 seeds |
+| Simulator, seed 16 | fails liveness: a node that had announced itself slow is missing from the advertised addresses 15 s after healing. The new workload only shifted the seed. |
+| Planted bug `index_without_legs` | `complete-view` in 9 of 30 seeds |
+| `game_rules --scale 0.01`, ten faults | no violation; 3,876 plan updates |
+| `moon_flight.py` on three nodes | Bob finds the probe in lunar orbit, 5.6 s after the start |
+| The Python SDK of 3f07c25, on that probe | complete view, and `VesselRecord.motion` at the Moon; its own `locate_vessel()` is still at the Earth |
+
+The CPU time of an update without a plan was not measured against the previous commit. Nor was a crowd in which every pilot sends plans.

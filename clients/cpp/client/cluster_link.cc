@@ -74,7 +74,7 @@ void ClusterLink::start_login(const std::string& address, bool declines_redirect
   login.set_previous_login_id(login_id_);
   login.set_routing_hint(routing_hint_);
   login.set_accepts_differences(options_.accepts_differences);
-  login.set_requests_bodies(options_.mirrors_view);
+  login.set_requests_bodies(options_.mirrors_view || options_.plans_flights);
   login.set_accepts_degraded_views(options_.accepts_degraded_views);
 
   has_declined_redirect_ = declines_redirect;

@@ -1,6 +1,7 @@
 #include "client/blocking_client.h"
 #include "client/definition_cache.h"
 #include "model/definition_frame.h"
+#include "orbit/frames.h"
 #include "scripted_cluster.h"
 
 namespace subspace {
@@ -36,6 +37,24 @@ TEST_F(ClientRequestTest, BatchesWithinLimitsAndResendsInOrder) {
   EXPECT_THAT(numbers, ElementsAre(1, 3, 4, 5));
   EXPECT_EQ(sessions_[1].requests[0].DebugString(), sessions_[0].requests[0].DebugString());
   EXPECT_EQ(outcomes_, std::vector(5, kOk));
+}
+
+TEST_F(ClientRequestTest, AttachesAFlightPlanWithoutAViewMirror) {
+  options_.mirrors_view = false;
+  connect_client();
+  EXPECT_TRUE(sessions_[0].get_login().requests_bodies());
+  const Location approach{kMoon, {{7e7, 8e6, 0}, {-2000, 0, 0}}};
+  v1::Update update;
+  *update.mutable_state() = make_vessel_state(
+      kEarth, convert_to_frame(SolarSystem::get_built_in(), approach, kEarth, {}));
+  send_request(update);
+  update.mutable_flight_plan();
+  send_request(update);
+  wait_for_outcomes(2);
+  ASSERT_EQ(sessions_[0].requests[0].update().flight_plan().legs_size(), 1);
+  EXPECT_EQ(sessions_[0].requests[0].update().flight_plan().legs(0).motion().body_id(),
+            kMoon.value);
+  EXPECT_EQ(sessions_[0].requests[1].update().flight_plan().legs_size(), 0);
 }
 
 TEST_F(ClientRequestTest, RetriesUnknownOutcomeButNoRefusal) {
