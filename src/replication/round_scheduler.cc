@@ -23,6 +23,11 @@ constexpr Duration kUtilizationSampleInterval = 250ms;
 // One update in this many may miss update_commit_target because of the half rate.
 constexpr int64_t kUpdatesPerLateUpdate = 300;
 constexpr Duration kLatenessWindow = 10s;
+// At about 20 us a frame, early sends take at most a tenth of a core per peer.
+constexpr Duration kEarlySendInterval = 200us;
+// Of the last 64, and more than idle entries take. The next round then carries the messages for
+// free.
+constexpr int kMinBusyLeaderSlots = 40;
 
 }  // namespace
 
@@ -33,6 +38,7 @@ RoundScheduler::RoundScheduler(EventLoop& loop, const ClusterClock& clock,
       options_(options),
       run_round_(std::move(run_round)),
       next_token_time_(loop.get_time()),
+      early_send_budget_(kEarlySendInterval, options.round_interval),
       sample_time_(loop.get_time()),
       lateness_budget_(Duration(kUpdatesPerLateUpdate), kLatenessWindow),
       timer_(loop, [this] { start_round(); }) {}
@@ -51,6 +57,20 @@ void RoundScheduler::request_round(RoundCause cause) {
   due_time_ = now + delay;
   timer_.start(delay);
   if (coalescing_end_time_ > due_time_) set_coalescing_end_time(due_time_);
+}
+
+bool RoundScheduler::admit_early_send() {
+  const MonotonicTime now = loop_.get_time();
+  const int64_t slot = get_position().slot;
+  const auto is_busy = [slot](const auto& leader) {
+    return std::popcount(leader.second.get_bits(slot)) >= kMinBusyLeaderSlots;
+  };
+  if (early_send_budget_.is_exhausted(now) || has_steady_updates(slot) ||
+      std::ranges::any_of(entry_slots_by_leader_, is_busy)) {
+    return false;
+  }
+  early_send_budget_.consume_tokens(1, now);
+  return true;
 }
 
 void RoundScheduler::record_entries(NodeId leader, bool is_local) {

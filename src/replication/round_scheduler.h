@@ -29,6 +29,9 @@ class RoundScheduler {
                  Task run_round);
 
   void request_round(RoundCause cause);
+  // Whether messages without entries, as those of a read barrier, may leave now instead of with the
+  // next round. They cost no sync, so a quiet node sends them at a higher rate.
+  bool admit_early_send();
 
   // `leader`, which may be the local node, has sent entries.
   void record_entries(NodeId leader, bool is_local);
@@ -78,6 +81,7 @@ class RoundScheduler {
   const ReplicationOptions& options_;
   Task run_round_;
   MonotonicTime next_token_time_;
+  TokenBucket<MonotonicTime> early_send_budget_;
   // When the pending round, or else the last one, was to start.
   MonotonicTime due_time_;
   boost::container::flat_map<NodeId, SlotHistory> entry_slots_by_leader_;
