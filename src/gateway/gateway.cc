@@ -106,15 +106,14 @@ void Gateway::on_closed(ClientConnection& connection) {
     --get_group_member().player_count;
   }
   if (const size_t byte_count = connection.get_buffered_output_bytes()) {
-    lingering_outputs_
-        .emplace_back(context_.output_budget, context_.loop.get_time() + kLingerTimeout)
+    lingering_outputs_.emplace_back(context_.buffers, context_.loop.get_time() + kLingerTimeout)
         .reservation.set_bytes(byte_count);
   }
   tasks_.post([this, id = connection.get_id()] { clients_.erase(id); });
 }
 
 void Gateway::update_byte_budgets() {
-  context_.input_budget.sample_other_bytes();
+  context_.buffers.sample_unanswered_bytes();
   const MonotonicTime now = context_.loop.get_time();
   while (!lingering_outputs_.empty() && lingering_outputs_.front().end_time <= now) {
     lingering_outputs_.pop_front();

@@ -63,9 +63,10 @@ class Gateway final : private ClientConnection::Owner {
 
   // What a closed connection's transport is still trying to send.
   struct LingeringOutput {
-    LingeringOutput(ByteBudget& budget, MonotonicTime time) : reservation(budget), end_time(time) {}
+    LingeringOutput(BufferAdmission& admission, MonotonicTime time)
+        : reservation(admission, BufferPool::kOutput), end_time(time) {}
 
-    ByteBudget::Reservation reservation;
+    BufferAdmission::Reservation reservation;
     MonotonicTime end_time;
   };
 

@@ -6,9 +6,7 @@
 #include "auth/token.h"
 #include "cluster/router.h"
 #include "common/coarse_timers.h"
-#include "gateway/admission/byte_budget.h"
 #include "gateway/admission/read_reservation.h"
-#include "gateway/admission/stalled_shard_budget.h"
 #include "gateway/chat/chat_hub.h"
 #include "gateway/chat/group_barrier.h"
 #include "gateway/connection/frame_scheduler.h"
@@ -84,13 +82,11 @@ struct GatewayContext : GatewayDependencies {
   DirectoryBarrier event_barrier{loop, shards, directory, /*shard_count=*/1};
   DirectoryBarrier directory_barrier{loop, shards, directory, shards.get_shard_count()};
   GatewayStatistics statistics;
-  ByteBudget input_budget{loop, options.input_budget_bytes,
-                          [this] { return shards.count_unanswered_bytes(); }};
-  // For SpeculativeUpload.
-  ByteBudget speculative_input_budget{loop, options.input_budget_bytes / 3};
-  StalledShardBudget stalled_shards{loop, shards, options.input_budget_bytes / 12};
-  ByteBudget output_budget{loop, options.output_budget_bytes};
-  StalledReadMonitor stalled_reads{loop, output_budget, options.max_stalled_read_bytes};
+  Timer buffer_timer{loop, [this] { buffers.poll(loop.get_time()); }};
+  BufferAdmission buffers{
+      {options.input_budget_bytes, options.output_budget_bytes, options.max_stalled_read_bytes},
+      [this] { return shards.count_unanswered_bytes(); },
+      [this](Duration delay) { buffer_timer.start(delay); }};
   // The client addresses of the cluster's nodes.
   std::vector<std::string> addresses;
   // Reused for each outgoing frame.

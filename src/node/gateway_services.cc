@@ -96,11 +96,11 @@ GatewayReport GatewayServices::make_report() const {
       {"chat_delivery", statistics.chat_delivery},
       {"chat_broadcast", statistics.chat_broadcast},
   };
-  const GatewayContext& shared = gateway.get_context();
-  for (const auto& [name, budget] :
-       {std::pair("input", &shared.input_budget), {"output", &shared.output_budget}}) {
-    report.budgets.push_back(
-        {name, budget->get_used_bytes(), budget->get_capacity_bytes(), budget->get_wait_count()});
+  const BufferAdmission& buffers = gateway.get_context().buffers;
+  for (const auto& [name, pool] :
+       {std::pair("input", BufferPool::kInput), {"output", BufferPool::kOutput}}) {
+    report.budgets.push_back({name, buffers.get_used_bytes(pool), buffers.get_capacity_bytes(pool),
+                              buffers.get_wait_count(pool)});
   }
   return report;
 }

@@ -17,17 +17,17 @@ TEST_F(BufferIsolationTest, UnreadLandingsOfACrowdDelayNoSmallLanding) {
   v1::Request request = format_message("request_id: 1");
   *request.mutable_set_focus()->mutable_focus() = make_surface_focus();
   const Gateway& gateway = get_cluster().find_node(NodeId(1))->find_gateway_services()->gateway;
-  const ByteBudget& budget = gateway.get_context().output_budget;
+  const BufferAdmission& buffers = gateway.get_context().buffers;
   ASSERT_TRUE(poll_until([&] {
     slow_reader->send_requests({request});
     run_for(100ms);
-    return budget.is_exhausted();
+    return buffers.is_exhausted(BufferPool::kOutput);
   }));
 
   v1::Focus antipode = make_surface_focus();
   antipode.mutable_surface_point()->set_x_mm(-antipode.surface_point().x_mm());
   EXPECT_GRANTED(bystander.set_focus(antipode));
-  EXPECT_TRUE(budget.is_exhausted());
+  EXPECT_TRUE(buffers.is_exhausted(BufferPool::kOutput));
   EXPECT_GRANTED(bystander.set_focus(make_surface_focus()));
   EXPECT_EQ(gateway.get_context().statistics.disconnect_counts[v1::SLOW_READER], 1);
 }

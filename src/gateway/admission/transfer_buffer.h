@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "gateway/admission/byte_budget.h"
+#include "gateway/admission/buffer_admission.h"
 
 namespace subspace {
 
@@ -12,7 +12,7 @@ struct TransferBuffer {
   static constexpr int64_t kMinProgressBytes = 64 << 10;
   static constexpr Milliseconds kProgressTimeout = 2s;
 
-  explicit TransferBuffer(ByteBudget& budget) : reservation(budget) {}
+  TransferBuffer(BufferAdmission& admission, BufferPool pool) : reservation(admission, pool) {}
 
   bool is_reserved() const { return reservation.get_bytes() > 0; }
 
@@ -24,10 +24,10 @@ struct TransferBuffer {
 
   bool should_revoke(int64_t transferred_bytes, MonotonicTime now) {
     if (transferred_bytes >= required_bytes) restart_timeout(transferred_bytes, now);
-    return now > deadline && reservation.get_budget().is_contended();
+    return now > deadline && reservation.is_pool_contended();
   }
 
-  ByteBudget::Reservation reservation;
+  BufferAdmission::Reservation reservation;
   int64_t required_bytes = 0;
   MonotonicTime deadline;
 };

@@ -29,7 +29,7 @@ ChatCursor::ChatCursor(GatewayContext& context, ClientConnection& connection,
       feed_(context.chat.add_subscriber(channel, *this)),
       confirmed_sequence_(channel.has_group_id() ? 0 : std::numeric_limits<uint64_t>::max()),
       budgets_(budgets),
-      backlog_reservation_(context.stalled_reads),
+      backlog_reservation_(context.buffers),
       access_(access) {}
 
 ChatCursor::~ChatCursor() {
@@ -137,7 +137,7 @@ void ChatCursor::request_backlog() {
       std::min<uint64_t>(feed_.get_newest_sequence() - *delivered_sequence_, kMaxChatReadSize));
   backlog_read_.emplace(context_.loop);
   backlog_reservation_.run_when_granted(
-      message_count * get_max_chat_message_bytes(context_.settings),
+      message_count * get_max_chat_message_bytes(context_.settings), context_.loop.get_time(),
       [this, message_count] { read_backlog(message_count); });
 }
 
@@ -155,7 +155,7 @@ void ChatCursor::read_backlog(uint32_t message_count) {
 
 void ChatCursor::accept_backlog(const v1::Reply& reply) {
   if (!backlog_reservation_.accept_reply(reply.has_error() ? 0 : reply.ByteSizeLong()))
-    return backlog_reservation_.repeat_read();
+    return backlog_reservation_.repeat_read(context_.loop.get_time());
   // In an outage of the object store a read fails at once, and each one is charged.
   if (reply.has_error()) {
     backlog_reservation_.set_bytes(0);

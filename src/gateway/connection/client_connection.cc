@@ -193,15 +193,13 @@ void ClientConnection::prefetch_input_state(int level) const {
 }
 
 void ClientConnection::on_long_frame(size_t max_bytes) {
-  ByteBudget::Reservation& reservation = input_buffer_.reservation;
+  BufferAdmission::Reservation& reservation = input_buffer_.reservation;
   if (reservation.get_bytes() > 0) return;
   if (reservation.is_waiting()) return update_backpressure(context_.loop.get_time());
   speculative_upload_ = std::make_unique<SpeculativeUpload>(
-      context_.speculative_input_budget, max_bytes, transport_->get_received_bytes(),
-      context_.loop.get_time());
-  reservation.run_when_granted(max_bytes, [this] {
+      context_.buffers, max_bytes, transport_->get_received_bytes(), context_.loop.get_time());
+  reservation.run_when_granted(max_bytes, context_.loop.get_time(), [this](MonotonicTime now) {
     speculative_upload_.reset();
-    const MonotonicTime now = context_.loop.get_time();
     input_buffer_.restart_timeout(static_cast<int64_t>(transport_->get_received_bytes()), now);
     update_backpressure(now);
   });
@@ -361,14 +359,13 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
   if (unanswered_count == 0) unanswered_bytes_ = 0;
   const bool is_upload_paused =
       speculative_upload_ != nullptr &&
-      !speculative_upload_->record_progress(transport_->get_received_bytes(),
-                                            context_.input_budget.get_other_bytes(), now);
+      !speculative_upload_->record_progress(transport_->get_received_bytes(), now);
   // Many small requests and replies can exhaust a budget too. That stops only those who use it.
   const bool awaits_budget =
       is_upload_paused ||
       (unanswered_bytes_ > kLongFrameBytes && !input_buffer_.is_reserved() &&
-       context_.input_budget.is_exhausted()) ||
-      (output_buffer_.is_reserved() && context_.output_budget.is_exhausted());
+       context_.buffers.is_exhausted(BufferPool::kInput)) ||
+      (output_buffer_.is_reserved() && context_.buffers.is_exhausted(BufferPool::kOutput));
   const bool should_pause = unanswered_count >= context_.settings.max_pending_requests() ||
                             queued_bytes > kMaxQueuedReplyBytes || awaits_budget ||
                             input_limiter_.is_exhausted(now);

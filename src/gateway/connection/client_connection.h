@@ -139,10 +139,10 @@ class ClientConnection final : private ConnectionHandler,
   int64_t sent_bytes_ = 0;
   // Received since all requests were last answered.
   size_t unanswered_bytes_ = 0;
-  TransferBuffer input_buffer_{context_.input_budget};
+  TransferBuffer input_buffer_{context_.buffers, BufferPool::kInput};
   // Null unless input_buffer_ waits for its reservation.
   std::unique_ptr<SpeculativeUpload> speculative_upload_;
-  TransferBuffer output_buffer_{context_.output_budget};
+  TransferBuffer output_buffer_{context_.buffers, BufferPool::kOutput};
   std::string standby_address_;
 };
 

@@ -20,7 +20,7 @@ DefinitionRead::DefinitionRead(GatewayContext& context, AccountBudgets& budgets,
                                ReplyCallback on_reply)
     : context_(context),
       budgets_(budgets),
-      reservation_(context.stalled_reads),
+      reservation_(context.buffers),
       batch_timer_(context.loop, [this] { finish_reads(); }),
       reply_timer_(
           context.loop,
@@ -70,7 +70,7 @@ void DefinitionRead::reserve_output() {
   for (const Entry& entry : entries_) byte_count += entry.definition.size;
   // In advance, so that closing the connection does not avoid the charge.
   budgets_.charge_cpu_time(estimate_definition_cost(entries_.size(), byte_count));
-  reservation_.run_when_granted(byte_count, [this] { read_frames(); });
+  reservation_.run_when_granted(byte_count, context_.loop.get_time(), [this] { read_frames(); });
 }
 
 void DefinitionRead::read_frames() {
@@ -112,7 +112,7 @@ void DefinitionRead::finish_reads() {
   if (reservation_.accept_reply(reply_bytes_)) return reply_timer_.start(Duration::zero());
   for (Entry& entry : entries_) entry.frame = nullptr;
   reply_bytes_ = 0;
-  reservation_.repeat_read();
+  reservation_.repeat_read(context_.loop.get_time());
 }
 
 v1::Reply DefinitionRead::make_reply() const {

@@ -34,7 +34,7 @@ ReadQueue::ReadQueue(GatewayContext& context, const ClientConnection& connection
       link_(link),
       budgets_(budgets),
       send_reply_(std::move(send_reply)),
-      page_reservation_(context.stalled_reads),
+      page_reservation_(context.buffers),
       channel_access_(context, player, link),
       start_timer_(
           context.loop, [this] { start_reads(); }, SchedulingClass::kRead),
@@ -156,11 +156,11 @@ void ReadQueue::start_page_read(const v1::Request& request, ReplyCallback on_rep
   const auto on_page = [this, on_accepted = std::make_shared<ReplyCallback>(std::move(on_reply))](
                            const v1::Reply& page) {
     if (!page_reservation_.accept_reply(page.has_error() ? 0 : page.ByteSizeLong()))
-      return page_reservation_.repeat_read();
+      return page_reservation_.repeat_read(context_.loop.get_time());
     (*on_accepted)(page);
   };
   page_reservation_.run_when_granted(
-      get_max_page_bytes(context_.settings, request),
+      get_max_page_bytes(context_.settings, request), context_.loop.get_time(),
       [this, request, on_page] { start_read(request, tasks_.guard(on_page)); });
 }
 

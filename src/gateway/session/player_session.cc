@@ -168,7 +168,9 @@ Refusal PlayerSession::admit_to_shard(Slot slot, size_t request_bytes) {
   const ShardId shard = subspace::get_shard(slot, context_.settings.shard_count());
   // A request for the player's own shard waits in the input budget.
   if (shard == link_->get_shard() && request_bytes <= kLongFrameBytes) return {};
-  return context_.stalled_shards.admit_request(shard, request_bytes);
+  return context_.buffers.admit_shard_request(
+      shard, request_bytes, context_.loop.get_time(),
+      [this](ShardId id) { return context_.shards.get_time_since_progress(id); });
 }
 
 Refusal PlayerSession::admit_to_vessel_shard(VesselId vessel, size_t request_bytes) {
@@ -367,9 +369,10 @@ void PlayerSession::append_clock_fields(std::string& frame) {
 bool PlayerSession::has_capacity_for_landing() const {
   const size_t max_view_size = context_.settings.max_view_size();
   const size_t unused_count = max_view_size - std::min(viewer_->get_scene_size(), max_view_size);
-  const ByteBudget& budget = context_.output_budget;
-  return budget.get_used_bytes() <
-         budget.get_capacity_bytes() + 2 * unused_count * get_max_version_bytes(context_.settings);
+  const BufferAdmission& buffers = context_.buffers;
+  return buffers.get_used_bytes(BufferPool::kOutput) <
+         buffers.get_capacity_bytes(BufferPool::kOutput) +
+             2 * unused_count * get_max_version_bytes(context_.settings);
 }
 
 void PlayerSession::append_view_fields(std::string& frame) {
