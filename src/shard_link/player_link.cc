@@ -87,14 +87,15 @@ void PlayerLink::submit_update(const UpdateRequest& request, MonotonicTime now) 
                             patcher_, now);
 }
 
-CallId PlayerLink::submit(const v1::Request& request) {
+CallId PlayerLink::submit(const v1::Request& request, Duration upload_wait) {
   const auto [vessel, host] = get_named_vessels(request);
   patcher_.forget_vessel(vessel.id);
   return connection_.submit_command(
       RequestCommand{.key = make_request_key(login_, request),
                      .login_id = login_id_,
                      .request = request,
-                     .settings_version = connection_.get_settings_version()},
+                     .settings_version = connection_.get_settings_version(),
+                     .upload_wait_ms = static_cast<uint64_t>(upload_wait / 1ms)},
       {.login_id = login_id_,
        .request_id = request.request_id(),
        .vessel = vessel.id,

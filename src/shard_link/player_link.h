@@ -66,8 +66,9 @@ class PlayerLink {
   }
   void prefetch_last_update() const { patcher_.prefetch_last_base(); }
   // Submits any other validated vessel write, TakeControl, ReleaseControl, Warp, StopWarp,
-  // SetOfflineClock, SendChat, BlockPlayer or Logout.
-  CallId submit(const v1::Request& request);
+  // SetOfflineClock, SendChat, BlockPlayer or Logout. `upload_wait` becomes
+  // RequestCommand::upload_wait_ms.
+  CallId submit(const v1::Request& request, Duration upload_wait = {});
   // Submits a Sync. The shard checks `target` for TARGET_IN_PAST, _TOO_LATE and _WARPING.
   CallId submit_sync(const v1::Request& request, const Clock& target);
   // Records `error` as the outcome of `request`, unless an earlier attempt already has one.

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from local_cluster import make_vessel, run_cluster
-from subspace import Client, Options, RequestError
+from subspace import Client, Options
 
 
 async def copy_stream(reader, writer, delay_s):
@@ -114,7 +114,6 @@ async def test_paused_upload_ends_the_warp_of_a_silent_client_only(small_cluster
             assert active.clock.is_warping
 
 
-@pytest.mark.xfail(raises=RequestError, reason="the wait for memory counts as the stamp's age")
 async def test_launch_succeeds_after_a_long_wait_for_the_input_budget(small_cluster):
     async with connect_slow_player(small_cluster) as player, contextlib.AsyncExitStack() as stack:
         async with exhaust_input_budget(small_cluster):

@@ -169,7 +169,7 @@ void ClientConnection::on_frame(std::string_view bytes) {
   // From here on, the budget counts the frame's requests among the unanswered calls.
   if (bytes.size() > kLongFrameBytes) {
     input_buffer_.reservation.set_bytes(0);
-    speculative_upload_.reset();
+    end_speculative_upload(receive_time_);
   }
 
   std::vector<UpdateRequest>& updates = context_.update_buffer;
@@ -180,6 +180,7 @@ void ClientConnection::on_frame(std::string_view bytes) {
   } else {
     handle_protobuf_frame(bytes);
   }
+  if (bytes.size() > kLongFrameBytes) upload_wait_ = {};
   if (transport_ != nullptr) update_backpressure(receive_time_);
 }
 
@@ -199,11 +200,16 @@ void ClientConnection::on_long_frame(size_t max_bytes) {
   speculative_upload_ = std::make_unique<SpeculativeUpload>(
       context_.buffers, max_bytes, transport_->get_received_bytes(), context_.loop.get_time());
   reservation.run_when_granted(max_bytes, context_.loop.get_time(), [this](MonotonicTime now) {
-    speculative_upload_.reset();
+    end_speculative_upload(now);
     input_buffer_.restart_timeout(static_cast<int64_t>(transport_->get_received_bytes()), now);
     update_backpressure(now);
   });
   update_backpressure(context_.loop.get_time());
+}
+
+void ClientConnection::end_speculative_upload(MonotonicTime now) {
+  if (speculative_upload_ != nullptr) upload_wait_ = speculative_upload_->get_paused_duration(now);
+  speculative_upload_.reset();
 }
 
 void ClientConnection::handle_protobuf_frame(std::string_view bytes) {

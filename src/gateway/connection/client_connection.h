@@ -61,6 +61,8 @@ class ClientConnection final : private ConnectionHandler,
 
   // True while the client reads more slowly than the server writes.
   bool is_congested() const;
+  // For how long the frame that is being handled has waited for the input budget.
+  Duration get_upload_wait() const { return upload_wait_; }
   // The connection's part of the output budget.
   size_t get_buffered_output_bytes() const { return output_buffer_.reservation.get_bytes(); }
 
@@ -89,6 +91,7 @@ class ClientConnection final : private ConnectionHandler,
     if (session_ != nullptr) session_->prefetch_view_state(level);
   }
 
+  void end_speculative_upload(MonotonicTime now);
   void handle_protobuf_frame(std::string_view bytes);
   void charge_input(size_t request_count, size_t frame_bytes);
   Refusal check_frame(const v1::ClientFrame& frame) const;
@@ -142,6 +145,7 @@ class ClientConnection final : private ConnectionHandler,
   TransferBuffer input_buffer_{context_.buffers, BufferPool::kInput};
   // Null unless input_buffer_ waits for its reservation.
   std::unique_ptr<SpeculativeUpload> speculative_upload_;
+  Duration upload_wait_{};
   TransferBuffer output_buffer_{context_.buffers, BufferPool::kOutput};
   std::string standby_address_;
 };

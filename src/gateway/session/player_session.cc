@@ -261,7 +261,8 @@ void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now
                                    WaitHistogram& histogram) {
   // The shard must see a refused request too, in case an earlier attempt took effect.
   const Refusal refusal = admit_command(request);
-  const CallId call = refusal ? link_->submit_refusal(request, *refusal) : link_->submit(request);
+  const CallId call = refusal ? link_->submit_refusal(request, *refusal)
+                              : link_->submit(request, connection_.get_upload_wait());
   submitted_requests_.emplace(call, SubmittedRequest{request.request_id(), now, &histogram,
                                                      request.send_chat().channel().has_name()});
 }

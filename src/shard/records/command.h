@@ -62,6 +62,9 @@ struct RequestCommand {
   FieldsSince<3> since_version_3;
   // Of the settings by which the gateway validated the request, if known.
   std::optional<uint64_t> settings_version;
+  FieldsSince<4> since_version_4;
+  // For how long the gateway, short of memory, did not read the request's frame.
+  uint64_t upload_wait_ms = 0;
 };
 
 // Where a login creates a missing account, unless that is before the cleanup floor.

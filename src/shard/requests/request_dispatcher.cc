@@ -10,12 +10,15 @@
 namespace subspace {
 namespace {
 
-// A large definition may have waited for a slow link, or for its gateway's memory.
-Milliseconds get_upload_time(const v1::Request& request, const Rules& rules) {
-  if (!rules.extends_stamp_age_by_upload_time) return 0ms;
+// A large definition may have waited for a slow link, and for its gateway's memory.
+Milliseconds get_upload_time(const RequestCommand& command, const ShardContext& context) {
+  if (!context.rules.extends_stamp_age_by_upload_time) return 0ms;
+  const v1::Request& request = command.request;
   const v1::NewVessel& vessel =
       request.has_launch() ? request.launch().vessel() : request.separate().part();
-  return 1s * (std::ssize(vessel.definition()) / kMinUploadBytesPerSecond);
+  return 1s * (std::ssize(vessel.definition()) / kMinUploadBytesPerSecond) +
+         Milliseconds(
+             std::min<uint64_t>(command.upload_wait_ms, context.settings.request_retention_ms()));
 }
 
 }  // namespace
@@ -74,7 +77,7 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   }
   if (const std::optional<UniverseTime> stamp = get_client_stamp(request)) {
     SUBSPACE_RETURN_IF_REFUSED(
-        clocks_.check_stamp(account, session, *stamp, get_upload_time(request, context_.rules)));
+        clocks_.check_stamp(account, session, *stamp, get_upload_time(pending.command, context_)));
   }
   if (const auto& reading = pending.host_reading;
       reading && reading->time && *reading->time < pending.earliest_stamp) {
