@@ -61,14 +61,22 @@ void ActiveTable::append_all_entries(EntryPointers& output) const {
   append_selected_values(selection, output);
 }
 
-void ActiveTable::append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                                    DecodedEntries& /*storage*/) const {
+void ActiveTable::visit_candidates(const Tube& query, const Probe& probe,
+                                   DecodedEntries& /*storage*/, CandidateVisitor visit) const {
+  constexpr ptrdiff_t kBlocksPerBatch = 64;
+  EntryPointers candidates;
   for (const bool is_landed : {false, true}) {
-    KeySelection selection;
+    KeySelection rows;
     partitions_[get_partition_index(query.reference.body, is_landed)].select_rows(
-        get_radial_range(probe), selection);
-    filter_keys(selection, is_landed, probe);
-    append_selected_values(selection, output);
+        get_radial_range(probe), rows);
+    for (auto next = rows.begin(); next != rows.end();) {
+      const auto first = std::exchange(next, next + std::min(kBlocksPerBatch, rows.end() - next));
+      KeySelection selection(first, next);
+      filter_keys(selection, is_landed, probe);
+      candidates.clear();
+      append_selected_values(selection, candidates);
+      visit(candidates);
+    }
   }
 }
 

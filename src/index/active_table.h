@@ -25,8 +25,8 @@ class ActiveTable final : public EntrySource {
 
   size_t get_entry_count() const override;
   void append_all_entries(EntryPointers& output) const override;
-  void append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                         DecodedEntries& storage) const override;
+  void visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
+                        CandidateVisitor visit) const override;
 
  private:
   struct RowAddress {

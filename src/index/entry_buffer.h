@@ -21,11 +21,13 @@ class EntryBuffer final : public EntrySource {
     for (const IndexEntry& entry : entries_) output.push_back(&entry);
   }
 
-  void append_candidates(const Tube& query, const Probe&, EntryPointers& output,
-                         DecodedEntries& /*storage*/) const override {
+  void visit_candidates(const Tube& query, const Probe&, DecodedEntries& /*storage*/,
+                        CandidateVisitor visit) const override {
+    EntryPointers candidates;
     for (const IndexEntry& entry : entries_) {
-      if (share_body_and_time(query, entry.tube)) output.push_back(&entry);
+      if (share_body_and_time(query, entry.tube)) candidates.push_back(&entry);
     }
+    visit(candidates);
   }
 
  private:

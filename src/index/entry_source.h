@@ -4,6 +4,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "index/index_entry.h"
 #include "index/probe.h"
 
@@ -21,13 +23,17 @@ inline EntryPointers make_entry_pointers(std::span<const IndexEntry> entries) {
 // Holds the entries that one source has decoded for a caller, by their index in that source.
 using DecodedEntries = std::unordered_map<uint32_t, IndexEntry>;
 
+using CandidateVisitor = absl::FunctionRef<void(const EntryPointers&)>;
+
 class CandidateSource {
  public:
   virtual ~CandidateSource() = default;
 
-  // Appends at least the entries that meet `query` during the arc of `probe`.
-  virtual void append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                                 DecodedEntries& storage) const = 0;
+  // Passes at least the entries that meet `query` during the arc of `probe` to `visit`, in batches.
+  // `visit` may shrink the radius of `probe`, which later batches then follow. Landed entries tend
+  // to come nearest first.
+  virtual void visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
+                                CandidateVisitor visit) const = 0;
 };
 
 // Entries in memory. Pointers to them stay valid until it is changed or destroyed.

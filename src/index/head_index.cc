@@ -50,7 +50,7 @@ void HeadIndex::erase_range(VesselRange range) {
 std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {
   IndexQuery index_query(system_, query);
   run_query(index_query, [](VesselId) { return true; });
-  return index_query.take_matches();
+  return index_query.find_matches();
 }
 
 void HeadIndex::run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include <boost/container/small_vector.hpp>
@@ -24,6 +26,44 @@ class LeafSearch {
                      probe.get_vector(ProbeColumn::kHalfChordX)),
         chord_end_(probe.get_vector(ProbeColumn::kCentreX) +
                    probe.get_vector(ProbeColumn::kHalfChordX)) {}
+
+  // Calls visit(span of leaves) for batches of them, between which the probe may shrink.
+  void visit_leaves(uint32_t root, const auto& visit) const {
+    std::vector<const KdNode*> leaves = find_leaves(root);
+    if (!is_landed_) {
+      for (std::span rest(leaves); !rest.empty();) {
+        const size_t count = std::min(rest.size(), kFlyingBatchSize);
+        visit(std::exchange(rest, rest.subspan(count)).first(count));
+      }
+      return;
+    }
+    // A heap, because the search of a crowded site ends after a few of its leaves.
+    std::vector<std::pair<double, const KdNode*>> heap;
+    heap.reserve(leaves.size());
+    for (const KdNode* leaf : leaves) {
+      heap.emplace_back(measure_surface_gap(leaf->get_low_corner(), leaf->get_high_corner()) -
+                            leaf->max_tube_radius,
+                        leaf);
+    }
+    std::ranges::make_heap(heap, std::greater());
+    for (; !heap.empty() && heap.front().first <= probe_[ProbeColumn::kSurfaceRadius];
+         heap.pop_back()) {
+      std::ranges::pop_heap(heap, std::greater());
+      visit(std::span(&heap.back().second, 1));
+    }
+  }
+
+  void append_packed_candidates(const KdNode& leaf, std::string_view bytes, EntryPointers& output,
+                                DecodedEntries& storage) const {
+    const auto may_meet_box = [&](const Vector3& low, const Vector3& high) {
+      return may_meet_axes(low, high, leaf.max_tube_radius);
+    };
+    PackedLeaf(leaf, bytes).append_candidates(interval_, distance_, may_meet_box, output, storage);
+  }
+
+ private:
+  static constexpr size_t kTypicalLevelSize = 256;
+  static constexpr size_t kFlyingBatchSize = 64;
 
   // Breadth-first and with no branch on a node, so that the cache misses of a level overlap.
   std::vector<const KdNode*> find_leaves(uint32_t root) const {
@@ -55,16 +95,13 @@ class LeafSearch {
     return leaves;
   }
 
-  void append_packed_candidates(const KdNode& leaf, std::string_view bytes, EntryPointers& output,
-                                DecodedEntries& storage) const {
-    const auto may_meet_box = [&](const Vector3& low, const Vector3& high) {
-      return may_meet_axes(low, high, leaf.max_tube_radius);
-    };
-    PackedLeaf(leaf, bytes).append_candidates(interval_, distance_, may_meet_box, output, storage);
+  // The distance from the centre of the probe's body-fixed sphere to a box.
+  [[gnu::always_inline]] double measure_surface_gap(const Vector3& low, const Vector3& high) const {
+    const Vector3 centre = (low + high) * 0.5;
+    const Vector3 gap =
+        get_absolute(probe_.get_vector(ProbeColumn::kSurfaceX) - centre) - (high - centre);
+    return norm(Vector3{std::max(gap.x, 0.), std::max(gap.y, 0.), std::max(gap.z, 0.)});
   }
-
- private:
-  static constexpr size_t kTypicalLevelSize = 256;
 
   static Vector3 get_absolute(const Vector3& vector) {
     return {std::abs(vector.x), std::abs(vector.y), std::abs(vector.z)};
@@ -79,12 +116,10 @@ class LeafSearch {
 
   [[gnu::always_inline]] bool may_meet_axes(const Vector3& low, const Vector3& high,
                                             double tube_radius) const {
+    if (is_landed_)
+      return measure_surface_gap(low, high) <= probe_[ProbeColumn::kSurfaceRadius] + tube_radius;
     const Vector3 centre = (low + high) * 0.5;
     const Vector3 extent = high - centre;
-    if (is_landed_) {
-      const Vector3 gap = get_absolute(probe_.get_vector(ProbeColumn::kSurfaceX) - centre) - extent;
-      return std::max({gap.x, gap.y, gap.z}) <= probe_[ProbeColumn::kSurfaceRadius] + tube_radius;
-    }
     // Both ends of the chord may not be clear of all the node's planes on the same side.
     const double margin = probe_[ProbeColumn::kChordMargin] + tube_radius;
     const auto get_side = [&](const Vector3& point) {

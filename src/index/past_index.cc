@@ -44,21 +44,29 @@ void release_in_background(EventLoop& loop, std::shared_ptr<const void> garbage)
 
 StatusOr<std::vector<IndexMatch>> PastSnapshot::find_matches(const Tube& query) const {
   IndexQuery index_query(*system_, query);
+  SUBSPACE_RETURN_IF_ERROR(run_query(index_query, [](VesselId) { return true; }));
+  return index_query.find_matches();
+}
+
+Status PastSnapshot::run_query(IndexQuery& index_query,
+                               absl::FunctionRef<bool(VesselId)> is_selected) const {
   for (const SavedSegment& segment : saved_->segments) {
     index_query.search_source(*segment.file, [&](const IndexEntry& entry) {
-      return segment.is_live(entry.vessel, entry.tube.interval.end, floor_);
+      return is_selected(entry.vessel) &&
+             segment.is_live(entry.vessel, entry.tube.interval.end, floor_);
     });
     SUBSPACE_RETURN_IF_ERROR(segment.file->get_status());
   }
   const auto search_level = [&](const Level& level) {
     index_query.search_source(*level.source, [&](const IndexEntry& entry) {
-      return entry.tube.interval.end > floor_ && is_live(entry, {&level, 1});
+      return is_selected(entry.vessel) && entry.tube.interval.end > floor_ &&
+             is_live(entry, {&level, 1});
     });
   };
   std::ranges::for_each(*sealed_levels_, search_level);
   std::ranges::for_each(*levels_, search_level);
   search_level(make_level(tail_, tail_size_));
-  return index_query.take_matches();
+  return absl::OkStatus();
 }
 
 PastIndex::PastIndex(EventLoop& loop, const SolarSystem& system, FileSystem& files,

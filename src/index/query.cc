@@ -1,50 +1,51 @@
 #include "index/query.h"
 
+#include <algorithm>
+
+#include "common/check.h"
+
 namespace subspace {
 namespace {
 
 constexpr size_t kPrefetchDistance = 2;
+// New probes cost as much as a few dozen candidates, so a search makes them only for such a gain.
+constexpr double kShrinkFactor = 0.9;
 
-EntryPointers find_candidates(const CandidateSource& source, const Tube& query,
-                              std::span<const Probe> probes, DecodedEntries& storage) {
-  EntryPointers candidates;
-  for (const Probe& probe : probes) source.append_candidates(query, probe, candidates, storage);
-  if (probes.size() > 1) {
-    // Not by sorting, because an order that depends on addresses would not replay in a simulation.
-    HashSet<const IndexEntry*> seen;
-    std::erase_if(candidates, [&](const IndexEntry* entry) { return !seen.insert(entry).second; });
-  }
-  return candidates;
+Vector3 get_surface_position(const Tube& tube) {
+  const auto [x, y, z] = tube.reference.position_mm;
+  return Vector3{static_cast<double>(x), static_cast<double>(y), static_cast<double>(z)} * 1e-3;
 }
 
 }  // namespace
 
-IndexQuery::IndexQuery(const SolarSystem& system, const Tube& tube, size_t max_test_count)
-    : system_(system), tube_(tube), prepared_(system, tube), remaining_test_count_(max_test_count) {
+IndexQuery::IndexQuery(const SolarSystem& system, const Tube& tube, NearestLimit limit)
+    : system_(&system), limit_(limit), prepared_(system, tube) {
+  SUBSPACE_CHECK(limit.entry_count > 0);
   prepared_.cache_start_state();
   probes_ = make_probes(prepared_);
 }
 
 void IndexQuery::search_source(const CandidateSource& source,
                                absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
+  const Tube& tube = prepared_.get_tube();
   DecodedEntries storage;
-  const EntryPointers candidates = find_candidates(source, tube_, probes_, storage);
-  const bool is_tested = candidates.size() <= remaining_test_count_;
-  if (is_tested) remaining_test_count_ -= candidates.size();
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const IndexEntry* upcoming =
-        candidates[std::min(index + kPrefetchDistance, candidates.size() - 1)];
-    __builtin_prefetch(upcoming);
-    __builtin_prefetch(&upcoming->tube.interval);
-    const IndexEntry& entry = *candidates[index];
-    if (!share_body_and_time(tube_, entry.tube) || !is_eligible(entry)) continue;
-    is_tested ? test_entry(entry) : untested_entries_.push_back(entry);
-  }
-}
-
-void IndexQuery::test_entry(const IndexEntry& entry) {
-  if (const auto time = find_first_contact(prepared_, PreparedTube(system_, entry.tube)))
-    matches_.push_back({entry.vessel, entry.tube.interval, *time});
+  HashSet<const IndexEntry*> seen;
+  const auto add_candidates = [&](const EntryPointers& entries) {
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const IndexEntry* upcoming = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
+      __builtin_prefetch(upcoming);
+      __builtin_prefetch(&upcoming->tube.interval);
+      const IndexEntry& entry = *entries[index];
+      if (share_body_and_time(tube, entry.tube) &&
+          (probes_.size() == 1 || seen.insert(&entry).second) && is_eligible(entry)) {
+        candidates_.push_back({entry});
+      }
+    }
+    rank_candidates();
+    shrink_radius(kShrinkFactor);
+  };
+  for (const Probe& probe : probes_) source.visit_candidates(tube, probe, storage, add_candidates);
+  shrink_radius(1);
 }
 
 void IndexQuery::search_levels(std::span<const Level> levels, const Level& newest,
@@ -57,6 +58,61 @@ void IndexQuery::search_levels(std::span<const Level> levels, const Level& newes
   search_source(*newest.source, [&](const IndexEntry& entry) {
     return is_selected(entry.vessel) && is_live(entry, {&newest, 1});
   });
+}
+
+// A vessel has about one entry at any one time, so counting those at the start counts vessels.
+void IndexQuery::rank_candidates() {
+  if (ranked_count_ == 0 && candidates_.size() <= limit_.entry_count) return;
+  const Tube& tube = prepared_.get_tube();
+  const UniverseTime time = tube.interval.start;
+  for (; ranked_count_ < candidates_.size(); ++ranked_count_) {
+    auto& [entry, min_radius_m] = candidates_[ranked_count_];
+    const bool is_static = tube.reference.is_landed && entry.tube.reference.is_landed;
+    double radius_m = -entry.tube.radius_m;
+    if (is_static) {
+      radius_m += norm(get_surface_position(entry.tube) - get_surface_position(tube));
+      min_radius_m = radius_m - 2 * kContactToleranceM;
+    }
+    if (!entry.tube.interval.contains(time)) continue;
+    if (!is_static) {
+      radius_m += norm(PreparedTube(*system_, entry.tube).get_state(time).position -
+                       prepared_.get_state(time).position);
+    }
+    if (contact_radii_m_.size() == limit_.entry_count) {
+      if (!(radius_m < contact_radii_m_.top())) continue;
+      contact_radii_m_.pop();
+    }
+    contact_radii_m_.push(radius_m);
+  }
+}
+
+void IndexQuery::shrink_radius(double factor) {
+  if (contact_radii_m_.size() < limit_.entry_count) return;
+  const double radius_m = std::max(contact_radii_m_.top(), limit_.min_radius_m);
+  if (!(radius_m < factor * get_radius())) return;
+  set_radius(radius_m);
+  std::erase_if(candidates_,
+                [&](const Candidate& candidate) { return candidate.min_radius_m > radius_m; });
+  ranked_count_ = candidates_.size();
+}
+
+void IndexQuery::set_radius(double radius_m) {
+  const Tube& tube = prepared_.get_tube();
+  prepared_ = PreparedTube(*system_, {tube.reference, radius_m, tube.interval});
+  prepared_.cache_start_state();
+  const std::vector<Probe> probes = make_probes(prepared_);
+  SUBSPACE_CHECK(probes.size() == probes_.size());
+  std::ranges::copy(probes, probes_.begin());
+}
+
+std::vector<IndexMatch> IndexQuery::find_matches() const {
+  std::vector<IndexMatch> matches;
+  for (const auto& [entry, min_radius_m] : candidates_) {
+    if (min_radius_m > get_radius()) continue;
+    if (const auto time = find_first_contact(prepared_, PreparedTube(*system_, entry.tube)))
+      matches.push_back({entry.vessel, entry.tube.interval, *time});
+  }
+  return matches;
 }
 
 }  // namespace subspace

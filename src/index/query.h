@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <queue>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -9,12 +10,18 @@
 
 namespace subspace {
 
-// Collects the entries that meet one tube: filters first, then the contact test.
+// Limits a query to about the nearest entries.
+struct NearestLimit {
+  // The radius shrinks until this many entries meet the tube at the start of its interval.
+  size_t entry_count = SIZE_MAX;
+  double min_radius_m = 0;
+};
+
+// Finds the entries that meet one tube. Searches only filter, and copy their candidates, so the
+// query may move to another thread for further searches and for the contact tests.
 class IndexQuery {
  public:
-  // `tube` must outlive the query. A search that would take the number of contact tests past
-  // `max_test_count` leaves its candidates untested.
-  IndexQuery(const SolarSystem& system, const Tube& tube, size_t max_test_count = SIZE_MAX);
+  IndexQuery(const SolarSystem& system, const Tube& tube, NearestLimit limit = {});
 
   void search_source(const CandidateSource& source,
                      absl::FunctionRef<bool(const IndexEntry&)> is_eligible);
@@ -22,19 +29,35 @@ class IndexQuery {
   void search_levels(std::span<const Level> levels, const Level& newest,
                      absl::FunctionRef<bool(VesselId)> is_selected);
 
-  void test_entry(const IndexEntry& entry);
+  // Both describe the searches so far.
+  double get_radius() const { return prepared_.get_tube().radius_m; }
+  size_t get_candidate_count() const { return candidates_.size(); }
 
-  std::vector<IndexMatch> take_matches() { return std::move(matches_); }
-  std::vector<IndexEntry> take_untested_entries() { return std::move(untested_entries_); }
+  // Runs the contact tests. The result has all searched entries that meet the tube at get_radius().
+  std::vector<IndexMatch> find_matches() const;
 
  private:
-  const SolarSystem& system_;
-  const Tube& tube_;
+  struct Candidate {
+    IndexEntry entry;
+    // It does not meet the tube at a lower radius.
+    double min_radius_m = 0;
+  };
+
+  void set_radius(double radius_m);
+  // Ranks the new candidates, once there are more than the limit.
+  void rank_candidates();
+  // Applies the radius of the nearest entries, if it is at most `factor` times the current one.
+  void shrink_radius(double factor);
+
+  const SolarSystem* system_;
+  NearestLimit limit_;
   PreparedTube prepared_;
+  // Their number and addresses never change.
   std::vector<Probe> probes_;
-  size_t remaining_test_count_;
-  std::vector<IndexMatch> matches_;
-  std::vector<IndexEntry> untested_entries_;
+  std::vector<Candidate> candidates_;
+  size_t ranked_count_ = 0;
+  // For each of the nearest entries, the radius at which it meets the start of the tube.
+  std::priority_queue<double> contact_radii_m_;
 };
 
 }  // namespace subspace

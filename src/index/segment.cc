@@ -31,14 +31,19 @@ void Segment::append_all_entries(EntryPointers& output) const {
   for (const IndexEntry& entry : arrays_.entries) output.push_back(&entry);
 }
 
-void Segment::append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                                DecodedEntries& /*storage*/) const {
+void Segment::visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& /*storage*/,
+                               CandidateVisitor visit) const {
+  EntryPointers candidates;
   for (const KdTree& tree : arrays_.trees) {
     if (!tree.may_meet(query)) continue;
     const LeafSearch search(arrays_.nodes, tree.is_landed, query.interval, probe);
-    KeySelection selection = select_leaf_rows(arrays_, search.find_leaves(tree.root));
-    filter_keys(selection, tree.is_landed, probe);
-    append_selected_values(selection, output);
+    search.visit_leaves(tree.root, [&](std::span<const KdNode* const> leaves) {
+      KeySelection selection = select_leaf_rows(arrays_, leaves);
+      filter_keys(selection, tree.is_landed, probe);
+      candidates.clear();
+      append_selected_values(selection, candidates);
+      visit(candidates);
+    });
   }
 }
 

@@ -14,8 +14,8 @@ class Segment final : public EntrySource {
 
   size_t get_entry_count() const override { return arrays_.entries.size(); }
   void append_all_entries(EntryPointers& output) const override;
-  void append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                         DecodedEntries& storage) const override;
+  void visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
+                        CandidateVisitor visit) const override;
   bool may_contain(VesselRange range) const override;
   bool is_indexed() const override { return true; }
 

@@ -133,19 +133,24 @@ std::string_view SegmentFile::get_verified_leaf(const KdNode& leaf) const {
   return leaves_.substr(leaf.link + kCheckedBlockHeaderBytes);
 }
 
-void SegmentFile::append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                                    DecodedEntries& storage) const {
+void SegmentFile::visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
+                                   CandidateVisitor visit) const {
   if (!interval_.overlaps(query.interval)) return;
+  EntryPointers candidates;
   for (const KdTree& tree : trees_) {
     if (!tree.may_meet(query) || !verify_nodes()) continue;
     const LeafSearch search(nodes_, tree.is_landed, query.interval, probe);
-    const auto leaves = search.find_leaves(tree.root);
-    for (size_t index = 0; index < leaves.size(); ++index) {
-      const KdNode& upcoming = *leaves[std::min(index + 2, leaves.size() - 1)];
-      PackedLeaf(upcoming, leaves_.substr(upcoming.link)).prefetch_bounds();
-      const std::string_view bytes = get_verified_leaf(*leaves[index]);
-      if (!bytes.empty()) search.append_packed_candidates(*leaves[index], bytes, output, storage);
-    }
+    search.visit_leaves(tree.root, [&](std::span<const KdNode* const> leaves) {
+      candidates.clear();
+      for (size_t index = 0; index < leaves.size(); ++index) {
+        const KdNode& upcoming = *leaves[std::min(index + 2, leaves.size() - 1)];
+        PackedLeaf(upcoming, leaves_.substr(upcoming.link)).prefetch_bounds();
+        const std::string_view bytes = get_verified_leaf(*leaves[index]);
+        if (!bytes.empty())
+          search.append_packed_candidates(*leaves[index], bytes, candidates, storage);
+      }
+      visit(candidates);
+    });
   }
 }
 

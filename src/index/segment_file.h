@@ -33,8 +33,8 @@ class SegmentFile final : public CandidateSource {
   std::span<const Sample> get_samples() const { return samples_; }
 
   // These two skip any part that fails its checksum, so call get_status() after them.
-  void append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
-                         DecodedEntries& storage) const override;
+  void visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
+                        CandidateVisitor visit) const override;
   void append_all_entries(std::vector<IndexEntry>& output) const;
   Status get_status() const;
 

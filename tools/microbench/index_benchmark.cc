@@ -147,14 +147,16 @@ class Population {
   }
 
   double count_mean_candidates(std::span<const Tube> queries) const {
-    EntryPointers candidates;
+    size_t candidate_count = 0;
     DecodedEntries storage;
     for (const Tube& query : queries) {
       for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
-        segment_->append_candidates(query, probe, candidates, storage);
+        segment_->visit_candidates(query, probe, storage, [&](const EntryPointers& candidates) {
+          candidate_count += candidates.size();
+        });
       }
     }
-    return static_cast<double>(candidates.size()) / static_cast<double>(queries.size());
+    return static_cast<double>(candidate_count) / static_cast<double>(queries.size());
   }
 
   size_t vessel_count_;

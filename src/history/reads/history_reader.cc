@@ -170,13 +170,12 @@ void HistoryReader::post_result(ResultCallback<Result> on_done,
 }
 
 void HistoryReader::find_vessels(const Tube& scene, std::vector<ShardId> shards,
-                                 ResultCallback<std::vector<VesselContact>> on_done,
-                                 QuerySize size) {
+                                 ResultCallback<SceneContacts> on_done, SceneLimits limits) {
   if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
     return post_result(std::move(on_done), status);
   }
   on_done = require_attached(shards, std::move(on_done));
-  tube_index_->find_vessels(scene, std::move(shards), std::move(on_done), size);
+  tube_index_->find_vessels(scene, std::move(shards), std::move(on_done), limits);
 }
 
 VersionPtr HistoryReader::find_head(VesselId vessel) const {

@@ -57,11 +57,11 @@ class HistoryReader {
   // Set it before any shard serves. Null removes it.
   void set_observer(ShardObserver* observer) { observer_ = observer; }
 
-  // The vessels of `shards` that may meet `scene`, once each and in id order. It omits none that
-  // does, other than docked visitors, which have no position of their own.
+  // The vessels of `shards` that may meet `scene` at the result's radius, once each and in id
+  // order. It omits none that does, other than docked visitors, which have no position of their
+  // own.
   void find_vessels(const Tube& scene, std::vector<ShardId> shards,
-                    ResultCallback<std::vector<VesselContact>> on_done,
-                    QuerySize size = QuerySize::kAny);
+                    ResultCallback<SceneContacts> on_done, SceneLimits limits = {});
 
   // Null if the vessel is unknown or removed, or its shard is not attached.
   VersionPtr find_head(VesselId vessel) const;

@@ -41,8 +41,8 @@ struct DefinitionQuery {
   std::string hash;
 };
 
-// A query is large if it has over about a thousand candidates, as one in a crowd does. It then runs
-// in slices of SchedulingClass::kFarUpdate.
+// A query is large if the heads yield over about a thousand candidates, as in a crowd that is not
+// cut to its nearest vessels. It then runs on BackgroundQueue::kBulkRead.
 enum class QuerySize : uint8_t {
   kSmall,  // a large query fails with OutOfRange instead
   kAny,
@@ -52,6 +52,18 @@ struct VesselContact {
   VesselId vessel;
   // The vessel does not meet the scene before this time.
   UniverseTime first_contact;
+};
+
+struct SceneLimits {
+  // If more vessels meet the start of the scene, its radius shrinks until about this many do.
+  size_t vessel_count = SIZE_MAX;
+  QuerySize size = QuerySize::kAny;
+};
+
+struct SceneContacts {
+  // That of the scene, or less after SceneLimits::vessel_count.
+  double radius_m = 0;
+  std::vector<VesselContact> contacts;
 };
 
 // A vessel is listed under the body that it orbits at `time`, after any escape. A docked visitor is

@@ -4,7 +4,6 @@
 
 #include "common/slot.h"
 #include "history/tubes/closed_tube_index.h"
-#include "index/query.h"
 
 namespace subspace {
 namespace {
@@ -19,10 +18,11 @@ constexpr size_t kMaxIdleStaleCount = 16384;
 constexpr size_t kBandScansPerRefresh = 2048;
 constexpr Duration kRefreshInterval = 100ms;
 
-constexpr Duration kPastQueryDelay = 500us;
-constexpr size_t kMaxPastQueryCount = 6;
+constexpr Duration kBatchDelay = 500us;
+constexpr size_t kMaxBatchSize = 6;
 constexpr size_t kMaxSmallQueryCandidateCount = 1024;
-constexpr size_t kContactTestsPerSlice = 128;
+// Where more vessels than the limit share one position.
+constexpr double kMinSceneRadiusM = 1;
 constexpr size_t kMaxWaitingQueryCount = 65536;
 
 // A predicate for the vessels of `shards`.
@@ -34,13 +34,10 @@ auto make_shard_filter(const std::vector<ShardId>& shards, uint32_t shard_count)
   };
 }
 
-std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
-                                         const std::vector<ShardId>& shards, uint32_t shard_count) {
-  const auto is_selected = make_shard_filter(shards, shard_count);
+std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches) {
   std::vector<VesselContact> contacts;
-  for (const IndexMatch& match : matches) {
-    if (is_selected(match.vessel)) contacts.push_back({match.vessel, match.first_contact});
-  }
+  contacts.reserve(matches.size());
+  for (const IndexMatch& match : matches) contacts.push_back({match.vessel, match.first_contact});
   std::ranges::sort(contacts, {}, [](const VesselContact& contact) {
     return std::pair(contact.vessel, contact.first_contact);
   });
@@ -65,9 +62,7 @@ TubeIndex::TubeIndex(EventLoop& loop, const SolarSystem& system, uint32_t shard_
           loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
       resume_timer_(
           loop, [this] { resume_queries(); }, SchedulingClass::kLanding),
-      large_query_timer_(
-          loop, [this] { test_entry_slice(); }, SchedulingClass::kFarUpdate),
-      past_query_timer_(loop, [this] { start_past_queries(); }),
+      small_query_timer_(loop, [this] { finish_small_queries(); }),
       scope_(loop) {}
 
 void TubeIndex::attach_shard(ShardId shard, std::shared_ptr<const Segment> tubes) {
@@ -151,8 +146,8 @@ void TubeIndex::fail_query(ContactCallback on_done, Status status) {
 }
 
 void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
-                             ContactCallback on_done, QuerySize size) {
-  start_query({scene, std::move(shards), std::move(on_done), size});
+                             ContactCallback on_done, SceneLimits limits) {
+  start_query({scene, std::move(shards), std::move(on_done), limits});
 }
 
 // Tubes cover the exact history, and a reader may be given keyframes instead.
@@ -176,54 +171,28 @@ void TubeIndex::start_query(WaitingQuery request) {
     return postpone();
 
   const Tube tube = make_query_tube(request.scene);
-  const bool must_be_small = request.size == QuerySize::kSmall;
+  const bool must_be_small = request.limits.size == QuerySize::kSmall;
   std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube);
   const auto is_selected = make_shard_filter(request.shards, shard_count_);
   std::erase_if(stale_vessels, [&](VesselId vessel) { return !is_selected(vessel); });
   if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
 
-  IndexQuery query(system_, tube, kMaxSmallQueryCandidateCount);
+  IndexQuery query(system_, tube,
+                   {request.limits.vessel_count, position_tolerance_m_ + kMinSceneRadiusM});
   heads_.run_query(query, is_selected);
-  std::vector<IndexEntry> untested_entries = query.take_untested_entries();
-  // Replaced entries count as candidates too, so few may be left.
-  if (untested_entries.size() <= kMaxSmallQueryCandidateCount / 2) {
-    for (const IndexEntry& entry : std::exchange(untested_entries, {})) query.test_entry(entry);
-  } else if (must_be_small) {
-    return refuse();
-  }
-  HeadResult heads{std::move(request), past_.rebuild_count, query.take_matches(),
-                   std::move(untested_entries)};
-  if (heads.untested_entries.empty()) return add_past_query(std::move(heads));
-  large_queries_.push_back(std::move(heads));
-  if (!large_query_timer_.is_running()) large_query_timer_.start(0ms);
-}
+  const bool is_large = query.get_candidate_count() > kMaxSmallQueryCandidateCount;
+  if (is_large && must_be_small) return refuse();
 
-void TubeIndex::test_entry_slice() {
-  HeadResult& heads = large_queries_.front();
-  const Tube tube = make_query_tube(heads.request.scene);
-  IndexQuery query(system_, tube);
-  for (size_t count = 0; count < kContactTestsPerSlice && !heads.untested_entries.empty();
-       ++count) {
-    query.test_entry(heads.untested_entries.back());
-    heads.untested_entries.pop_back();
-  }
-  std::ranges::copy(query.take_matches(), std::back_inserter(heads.matches));
-  if (heads.untested_entries.empty()) {
-    add_past_query(std::move(heads));
-    large_queries_.pop_front();
-  }
-  if (!large_queries_.empty()) large_query_timer_.start(0ms);
-}
-
-void TubeIndex::add_past_query(HeadResult heads) {
-  if (past_queries_.empty() || heads.rebuild_count < past_query_rebuild_count_)
-    past_query_rebuild_count_ = heads.rebuild_count;
-  past_queries_.push_back(
-      {make_query_tube(heads.request.scene), heads.request.shards, std::move(heads.matches)});
-  past_requests_.push_back(std::move(heads.request));
-  if (past_queries_.size() == kMaxPastQueryCount) return start_past_queries();
-  if (!past_query_timer_.is_running()) past_query_timer_.start(kPastQueryDelay);
+  QueryBatch large_query;
+  QueryBatch& batch = is_large ? large_query : small_queries_;
+  if (batch.queries.empty()) batch.rebuild_count = past_.rebuild_count;
+  request.position_tolerance_m = position_tolerance_m_;
+  batch.requests.push_back(std::move(request));
+  batch.queries.push_back(std::move(query));
+  if (is_large) return finish_queries(BackgroundQueue::kBulkRead, std::move(large_query));
+  if (batch.queries.size() == kMaxBatchSize) return finish_small_queries();
+  if (!small_query_timer_.is_running()) small_query_timer_.start(kBatchDelay);
 }
 
 // The limit grows with each yield, so writes cannot starve a query.
@@ -242,24 +211,31 @@ bool TubeIndex::refresh_for_query(std::vector<VesselId> vessels) {
   return yield_count_ == 0;
 }
 
+void TubeIndex::finish_small_queries() {
+  small_query_timer_.stop();
+  finish_queries(BackgroundQueue::kRead, std::exchange(small_queries_, {}));
+}
+
 // Between rebuilds the past only grows, so a later snapshot misses nothing.
-void TubeIndex::start_past_queries() {
-  using Results = StatusOr<std::vector<std::vector<VesselContact>>>;
-  past_query_timer_.stop();
+void TubeIndex::finish_queries(BackgroundQueue queue, QueryBatch batch) {
+  using Results = StatusOr<std::vector<SceneContacts>>;
+  std::vector<std::vector<ShardId>> shard_lists;
+  for (const WaitingQuery& request : batch.requests) shard_lists.push_back(request.shards);
   scope_.run_in_background(
-      BackgroundQueue::kRead,
-      [queries = std::exchange(past_queries_, {}), past = past_.snapshot,
-       shard_count = shard_count_]() mutable -> Results {
-        std::vector<std::vector<VesselContact>> results;
-        for (PastQuery& query : queries) {
-          SUBSPACE_ASSIGN_OR_RETURN(const auto matches, past.find_matches(query.tube));
-          std::ranges::copy(matches, std::back_inserter(query.matches));
-          results.push_back(merge_matches(query.matches, query.shards, shard_count));
+      queue,
+      [queries = std::move(batch.queries), shard_lists = std::move(shard_lists),
+       past = past_.snapshot, shard_count = shard_count_]() mutable -> Results {
+        std::vector<SceneContacts> results;
+        for (size_t index = 0; index < queries.size(); ++index) {
+          IndexQuery query = std::move(queries[index]);
+          SUBSPACE_RETURN_IF_ERROR(
+              past.run_query(query, make_shard_filter(shard_lists[index], shard_count)));
+          results.push_back({query.get_radius(), merge_matches(query.find_matches())});
         }
         return results;
       },
-      [this, requests = std::exchange(past_requests_, {}),
-       rebuild_count = past_query_rebuild_count_](Results results) mutable {
+      [this, requests = std::move(batch.requests),
+       rebuild_count = batch.rebuild_count](Results results) mutable {
         const bool is_current = rebuild_count == past_.rebuild_count;
         if (!results.ok() && is_current) {
           damaged_rebuild_count_ = rebuild_count;
@@ -268,7 +244,14 @@ void TubeIndex::start_past_queries() {
         const bool is_valid = is_current && results.ok();
         for (size_t index = 0; index < requests.size(); ++index) {
           if (is_valid) {
-            requests[index].on_done(std::move((*results)[index]));
+            SceneContacts& result = (*results)[index];
+            const WaitingQuery& request = requests[index];
+            // Without rounding, since a lower radius marks the scene as crowded.
+            const bool has_shrunk =
+                result.radius_m < request.scene.radius_m + request.position_tolerance_m;
+            result.radius_m = has_shrunk ? result.radius_m - request.position_tolerance_m
+                                         : request.scene.radius_m;
+            requests[index].on_done(std::move(result));
           } else {
             start_query(std::move(requests[index]));
           }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -10,6 +9,7 @@
 #include "history/reads/store_state.h"
 #include "index/band_table.h"
 #include "index/head_index.h"
+#include "index/query.h"
 
 namespace subspace {
 
@@ -20,7 +20,7 @@ class TubeIndex {
   using TubeSource = Callback<std::vector<Tube>(VesselId)>;
   // A hint that the TubeSource is about to be called for these vessels.
   using TubePrefetcher = Callback<void(std::span<const VesselId>)>;
-  using ContactCallback = Callback<void(StatusOr<std::vector<VesselContact>>)>;
+  using ContactCallback = Callback<void(StatusOr<SceneContacts>)>;
 
   // Asks for a rebuild of the closed tubes, unless PastState::rebuild_count has changed.
   using DamageCallback = Callback<void(uint64_t rebuild_count, const Status& cause)>;
@@ -42,29 +42,25 @@ class TubeIndex {
   const BandTable& get_stale_vessels() const { return stale_vessels_; }
 
   void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done,
-                    QuerySize size = QuerySize::kAny);
+                    SceneLimits limits = {});
 
  private:
   struct WaitingQuery {
     Tube scene;
     std::vector<ShardId> shards;
     ContactCallback on_done;
-    QuerySize size;
+    SceneLimits limits;
+    // By which the IndexQuery is wider than `scene`.
+    double position_tolerance_m = 0;
   };
 
-  // A query whose heads have been searched, as of `rebuild_count`.
-  struct HeadResult {
-    WaitingQuery request;
-    uint64_t rebuild_count;
-    std::vector<IndexMatch> matches;
-    std::vector<IndexEntry> untested_entries;
-  };
-
-  // A query of the past, with the result for the heads.
-  struct PastQuery {
-    Tube tube;
-    std::vector<ShardId> shards;
-    std::vector<IndexMatch> matches;
+  // Queries whose heads have been searched. A worker searches the past and tests the candidates.
+  struct QueryBatch {
+    // Parallel.
+    std::vector<WaitingQuery> requests;
+    std::vector<IndexQuery> queries;
+    // The lowest at which the heads were searched.
+    uint64_t rebuild_count = 0;
   };
 
   void refresh_vessel(VesselId vessel);
@@ -72,9 +68,8 @@ class TubeIndex {
   bool refresh_for_query(std::vector<VesselId> vessels);
   Tube make_query_tube(const Tube& scene) const;
   void start_query(WaitingQuery request);
-  void test_entry_slice();
-  void add_past_query(HeadResult heads);
-  void start_past_queries();
+  void finish_queries(BackgroundQueue queue, QueryBatch batch);
+  void finish_small_queries();
   bool has_backlog() const;
   void add_refresh_debt(size_t vessel_count);
   void refresh_slice();
@@ -105,16 +100,9 @@ class TubeIndex {
   Timer resume_timer_;
 
   std::vector<WaitingQuery> waiting_queries_;
-  // The callers bound their number.
-  std::deque<HeadResult> large_queries_;
-  Timer large_query_timer_;
-
-  // Parallel. Queries that arrive together share one wake-up of the read thread.
-  std::vector<PastQuery> past_queries_;
-  std::vector<WaitingQuery> past_requests_;
-  // The lowest of them.
-  uint64_t past_query_rebuild_count_ = 0;
-  Timer past_query_timer_;
+  // Small queries that arrive together share one wake-up of a worker.
+  QueryBatch small_queries_;
+  Timer small_query_timer_;
   TaskScope scope_;
 };
 

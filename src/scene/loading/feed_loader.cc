@@ -149,10 +149,11 @@ bool FeedLoader::run_query_step(Backlog& backlog) {
     subscriptions_.match_writes(*scene, tube);
     boundary_tubes = make_boundary_tubes(context_.history.get_solar_system(), tube);
   }
-  // Only the query of a radius can be repeated.
-  const QuerySize size = search.get_next_radius() ? backlog.query_size : QuerySize::kAny;
+  // Only the query of a radius can shrink, or be repeated.
+  SceneLimits limits;
   if (const std::optional<double> radius_m = search.get_next_radius()) {
     tube.radius_m = *radius_m;
+    limits = {std::max<size_t>(scene->member_limit, 1), backlog.query_size};
     ++context_.statistics.scene_query_count;
   } else {
     SUBSPACE_COUNT_PATH("boundary_scene_queried");
@@ -166,7 +167,7 @@ bool FeedLoader::run_query_step(Backlog& backlog) {
     if (backlog.running_query_count-- == backlog.max_running_query_count) schedule_slice(backlog);
     on_scene_queried(id, std::move(contacts));
   };
-  context_.history.find_vessels(tube, subscriptions_.get_shards(), scope_.guard(on_done), size);
+  context_.history.find_vessels(tube, subscriptions_.get_shards(), scope_.guard(on_done), limits);
   return true;
 }
 
@@ -296,7 +297,7 @@ void FeedLoader::start_search(ServedSubscription& scene, SizeClass size_class) {
   enqueue_subscription(&Backlog::queries, scene, size_class);
 }
 
-void FeedLoader::on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts) {
+void FeedLoader::on_scene_queried(uint64_t id, StatusOr<SceneContacts> contacts) {
   stalled_report_count_ = 0;
   if (!contacts.ok() && !absl::IsOutOfRange(contacts.status()))
     return on_failure_(contacts.status());
@@ -315,7 +316,7 @@ void FeedLoader::on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContac
     scene->tube.radius_m = search.get_radius();
     context_.matcher.set_scene_radius(scene->matcher_keys[0], search.get_radius());
   } else {
-    search.append_contacts(*contacts);
+    search.append_contacts(contacts->contacts);
   }
   scene->contact_count = std::max(scene->contact_count, search.get_contacts().size());
   const bool has_next_query = search.get_next_radius() || !boundary_tubes.empty();

@@ -62,7 +62,7 @@ class FeedLoader {
   // Skips those that have closed. Null if there is none.
   ServedSubscription* dequeue_subscription(SubscriptionQueue& queue);
   void start_search(ServedSubscription& scene, SizeClass size_class);
-  void on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts);
+  void on_scene_queried(uint64_t id, StatusOr<SceneContacts> contacts);
   void finish_contacts_if_sent(ServedSubscription& scene);
   void finish_load(ServedSubscription& subscription);
   void make_live(ServedSubscription& subscription);

@@ -12,12 +12,13 @@ constexpr double kMaxFill = 1.4;
 
 }  // namespace
 
-void RadiusSearch::add_result(std::vector<VesselContact> contacts) {
-  if (++query_count_ == 1 || static_cast<double>(contacts.size()) >= kMinFill * member_limit_) {
-    radius_m_ = *next_radius_m_;
-    contacts_ = std::move(contacts);
+void RadiusSearch::add_result(SceneContacts result) {
+  if (++query_count_ == 1 ||
+      static_cast<double>(result.contacts.size()) >= kMinFill * member_limit_) {
+    radius_m_ = result.radius_m;
+    contacts_ = std::move(result.contacts);
   } else {
-    sparse_radius_m_ = *next_radius_m_;
+    sparse_radius_m_ = result.radius_m;
   }
 
   const double fill = static_cast<double>(contacts_.size()) / member_limit_;

@@ -8,7 +8,8 @@
 namespace subspace {
 
 // Searches for the radius at which a scene has about `member_limit` members. The result never has
-// far fewer, unless it has the full radius.
+// far fewer, unless it has the full radius. Each query itself stops at the vessels that are nearest
+// at the start, so a second one is needed only if many others arrive during the window.
 class RadiusSearch {
  public:
   RadiusSearch(double radius_m, size_t member_limit)
@@ -16,7 +17,7 @@ class RadiusSearch {
 
   // The radius to query; nothing once the search has ended.
   std::optional<double> get_next_radius() const { return next_radius_m_; }
-  void add_result(std::vector<VesselContact> contacts);
+  void add_result(SceneContacts result);
   // Once the search has ended: adds contacts that did not count toward the limit.
   void append_contacts(const std::vector<VesselContact>& contacts) {
     contacts_.insert(contacts_.end(), contacts.begin(), contacts.end());

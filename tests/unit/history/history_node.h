@@ -109,8 +109,12 @@ class HistoryNode {
 
   StatusOr<std::vector<VesselContact>> find_vessels(const Tube& scene,
                                                     const std::vector<ShardId>& selected_shards) {
-    return wait_for_result<std::vector<VesselContact>>(
-        [&](auto on_done) { get_reader().find_vessels(scene, selected_shards, on_done); });
+    const auto start_query = [&](auto on_done) {
+      get_reader().find_vessels(scene, selected_shards, on_done);
+    };
+    SUBSPACE_ASSIGN_OR_RETURN(SceneContacts result, wait_for_result<SceneContacts>(start_query));
+    EXPECT_EQ(result.radius_m, scene.radius_m);
+    return std::move(result.contacts);
   }
 
   StatusOr<ListingPage> list_vessels(const ListingQuery& query) {

@@ -6,6 +6,7 @@
 #include "common/slot.h"
 #include "index/head_index.h"
 #include "index/past_index.h"
+#include "index/query.h"
 #include "index/scene_index.h"
 #include "orbit/trajectory.h"
 #include "support/simulated_machine.h"
@@ -93,6 +94,56 @@ TEST_P(IndexTest, HeadIndexEqualsAFullScan) {
     }
   }
   EXPECT_GT(match_count, 10'000);
+}
+
+TEST_P(IndexTest, LimitedQueryEqualsAFullScanAtItsRadius) {
+  HeadIndex heads(machine.get_loop(), system, 500);
+  PastIndex past = open_past_index();
+  for (uint64_t serial = 1; serial <= 8000; ++serial) {
+    const IndexEntry& entry = entries.emplace_back(make_vessel_id(Slot(1), serial),
+                                                   generator.draw_neighbour(draw_site()));
+    serial % 2 == 0 ? heads.replace_vessel(entry.vessel, {&entry.tube, 1})
+                    : past.append_entry(entry);
+    if (serial == 6000) past.save({});
+  }
+  finish_merges(past);
+  size_t shrunk_count = 0;
+  for (Tube site : sites) {
+    const size_t limit = 1 + generator.draw_integer(12);
+    IndexQuery query(system, site, {limit, 0.5});
+    heads.run_query(query, [](VesselId) { return true; });
+    ASSERT_TRUE(past.get_snapshot().run_query(query, [](VesselId) { return true; }).ok());
+    const bool has_shrunk = query.get_radius() < std::exchange(site.radius_m, query.get_radius());
+    const std::vector<IndexMatch> matches = sort_matches(query.find_matches());
+    ASSERT_EQ(matches, scan_entries(entries, site));
+    EXPECT_TRUE(!has_shrunk || matches.size() >= limit);
+    shrunk_count += has_shrunk ? 1 : 0;
+  }
+  EXPECT_GT(shrunk_count, 5);
+}
+
+TEST_P(IndexTest, QueryOfACrowdedSiteVisitsFewMoreEntriesThanItsLimit) {
+  constexpr size_t kLimit = 500;
+  const auto draw_landed_tube = [&](double radius_m) {
+    Motion motion{.body = kMoon, .is_landed = true};
+    motion.position_mm = {1'737'400'000, std::llround(generator.draw_uniform(-2e6, 2e6)),
+                          std::llround(generator.draw_uniform(-2e6, 2e6))};
+    return Tube{motion, radius_m, {UniverseTime(), UniverseTime(1'000'000)}};
+  };
+  for (uint64_t serial = 1; serial <= 40'000; ++serial)
+    entries.push_back({make_vessel_id(Slot(1), serial), draw_landed_tube(0)});
+  HeadIndex heads(machine.get_loop(), system);
+  heads.replace_range({entries.front().vessel, entries.back().vessel},
+                      HeadIndex::build_segment(system, entries));
+  Tube site = draw_landed_tube(29'000);
+  IndexQuery query(system, site, {kLimit});
+  size_t visit_count = 0;
+  heads.run_query(query, [&](VesselId) { return ++visit_count > 0; });
+  EXPECT_LT(visit_count, 3 * kLimit);
+  site.radius_m = query.get_radius();
+  const std::vector<IndexMatch> matches = sort_matches(query.find_matches());
+  EXPECT_EQ(matches, scan_entries(entries, site));
+  EXPECT_THAT(matches.size(), testing::AllOf(testing::Ge(kLimit), testing::Lt(kLimit * 11 / 10)));
 }
 
 TEST_P(IndexTest, LongWindowsEqualAFullScan) {
