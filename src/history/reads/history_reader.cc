@@ -196,6 +196,12 @@ std::optional<VersionRange> HistoryReader::find_versions_in_memory(
   return recent.is_complete() ? std::optional(std::move(recent.range)) : std::nullopt;
 }
 
+std::optional<VersionRange> HistoryReader::find_cached_versions(const VersionQuery& query) const {
+  if (find_shard(get_shard_id(query.vessel)) == nullptr) return std::nullopt;
+  std::optional<VersionRange> range = past_versions_.find_range(query);
+  return range ? std::move(range) : find_versions_in_memory(query);
+}
+
 void HistoryReader::read_versions(const std::vector<VersionQuery>& queries,
                                   ResultCallback<std::vector<VersionRange>> on_done) {
   read_batch(BackgroundQueue::kRead, queries, /*awaits_object_store=*/true, std::move(on_done));
@@ -203,7 +209,13 @@ void HistoryReader::read_versions(const std::vector<VersionQuery>& queries,
 
 void HistoryReader::read_local_versions(const std::vector<VersionQuery>& queries,
                                         ResultCallback<std::vector<VersionRange>> on_done) {
-  read_batch(BackgroundQueue::kRead, queries, /*awaits_object_store=*/false, std::move(on_done));
+  auto on_read = [this, queries, on_done = std::move(on_done)](
+                     StatusOr<std::vector<VersionRange>> ranges) mutable {
+    for (size_t index = 0; ranges.ok() && index < queries.size(); ++index)
+      past_versions_.insert_range(queries[index], (*ranges)[index]);
+    on_done(std::move(ranges));
+  };
+  read_batch(BackgroundQueue::kRead, queries, /*awaits_object_store=*/false, std::move(on_read));
 }
 
 void HistoryReader::read_batch(BackgroundQueue queue, const std::vector<VersionQuery>& queries,

@@ -7,6 +7,7 @@
 
 #include "common/task_scope.h"
 #include "history/history_statistics.h"
+#include "history/reads/past_version_cache.h"
 #include "history/reads/queries.h"
 #include "history/reads/store_state.h"
 #include "history/shard_observer.h"
@@ -72,6 +73,9 @@ class HistoryReader {
 
   // Returns nothing if the answer needs read_versions().
   std::optional<VersionRange> find_versions_in_memory(const VersionQuery& query) const;
+  // The same, but also from what read_local_versions() has read in the last minute. That may
+  // include versions that have expired since.
+  std::optional<VersionRange> find_cached_versions(const VersionQuery& query) const;
   // One range per query. Versions appended after the call are not included, not even in
   // `next_stamp`.
   void read_versions(const std::vector<VersionQuery>& queries,
@@ -142,6 +146,7 @@ class HistoryReader {
   std::vector<BarrierRequest> barrier_requests_;
   ReadCounters reads_;
   std::unique_ptr<TubeIndex> tube_index_;
+  PastVersionCache past_versions_{loop_};
   ColdReader cold_reader_;
   TaskScope scope_;
 };

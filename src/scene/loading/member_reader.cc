@@ -39,8 +39,7 @@ bool MemberReader::has_capacity(RunCause cause) const {
 }
 
 bool MemberReader::start_read(const MemberRead& read, SizeClass size_class) {
-  const std::optional<VersionRange> range =
-      context_.history.find_versions_in_memory(make_query(read));
+  const std::optional<VersionRange> range = context_.history.find_cached_versions(make_query(read));
   if (range) {
     send_range(read, *range);
   } else {
