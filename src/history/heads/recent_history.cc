@@ -18,6 +18,8 @@ CapturedVessels RecentHistory::begin_checkpoint() {
 void RecentHistory::finish_checkpoint(EventLoop& loop,
                                       std::shared_ptr<const RecordCache> new_record_cache) {
   captured_definitions.clear();
+  scanned_runs.clear();
+  ++finished_checkpoint_count;
   record_cache.swap(new_record_cache);
   loop.run_in_background(
       BackgroundQueue::kStore,

@@ -7,6 +7,7 @@
 #include "history/archive/record_cache.h"
 #include "history/definitions/definitions.h"
 #include "history/heads/head_table.h"
+#include "history/reads/scanned_memberships.h"
 
 namespace subspace {
 
@@ -27,6 +28,10 @@ struct RecentHistory {
   DefinitionMap new_definitions;
   DefinitionMap captured_definitions;
   std::shared_ptr<const RecordCache> record_cache;
+  // The reader's only. They lack no membership but those that `heads` lists as recent, until the
+  // next finish_checkpoint().
+  ScannedRuns scanned_runs;
+  uint64_t finished_checkpoint_count = 0;
 };
 
 }  // namespace subspace

@@ -280,18 +280,53 @@ void HistoryReader::list_vessels(const ListingQuery& query, std::vector<ShardId>
     std::ranges::copy(members, std::back_inserter(recent));
   }
 
+  ScannedRuns runs;
+  std::vector<uint64_t> checkpoint_counts(attachments_.size());
+  for (const ShardId shard : shards) {
+    const RecentHistory& history = find_shard(shard)->recent_;
+    std::ranges::copy(history.scanned_runs, std::back_inserter(runs));
+    checkpoint_counts[shard.value] = history.finished_checkpoint_count;
+  }
+
   scope_.run_in_background(
       BackgroundQueue::kBulkRead,
-      [&store = store_, query, shards] { return find_listing_candidates(store, query, shards); },
-      [this, query, recent = std::move(recent),
-       on_done = require_attached(shards, std::move(on_done))](
+      [&store = store_, query, shards, runs = std::move(runs)] {
+        return find_listing_candidates(store, query, shards, runs);
+      },
+      [this, query, recent = std::move(recent), checkpoint_counts = std::move(checkpoint_counts),
+       attach_count = attach_count_, on_done = require_attached(shards, std::move(on_done))](
           StatusOr<ListingCandidates> candidates) mutable {
         if (!candidates.ok()) return on_done(candidates.status());
+        for (auto& run : candidates->new_runs) {
+          if (check_attached({run->shard}, attach_count).ok())
+            keep_scanned_run(checkpoint_counts[run->shard.value], run);
+        }
         const VesselId last = candidates->next_after_vessel;
         std::ranges::copy_if(recent, std::back_inserter(candidates->vessels),
                              [&](VesselId vessel) { return last == VesselId() || vessel <= last; });
         verify_listing(query, *std::move(candidates), std::move(on_done));
       });
+}
+
+void HistoryReader::keep_scanned_run(uint64_t checkpoint_count,
+                                     const std::shared_ptr<const ScannedMemberships>& run) {
+  // Of all shards, 32 MiB.
+  constexpr size_t kMaxEntryCount = size_t{2} << 20;
+  constexpr size_t kMaxRunCountPerShard = 256;
+  RecentHistory& history = attachments_[run->shard.value].shard->recent_;
+  size_t entry_count = 0;
+  for (const auto& kept : history.scanned_runs) {
+    if (kept->membership == run->membership && kept->after_vessel <= run->after_vessel &&
+        kept->last_vessel >= run->last_vessel) {
+      return;
+    }
+    entry_count += kept->entries.size();
+  }
+  if (history.finished_checkpoint_count == checkpoint_count &&
+      history.scanned_runs.size() < kMaxRunCountPerShard &&
+      entry_count < kMaxEntryCount / attachments_.size()) {
+    history.scanned_runs.push_back(run);
+  }
 }
 
 void HistoryReader::verify_listing(const ListingQuery& query, ListingCandidates candidates,

@@ -21,6 +21,7 @@ class Segment;
 class TubeIndex;
 struct ChangeBatch;
 struct ListingCandidates;
+struct ScannedMemberships;
 
 // The callers of one loop iteration share a shard's read barrier.
 struct BarrierRequest {
@@ -130,6 +131,9 @@ class HistoryReader {
   void post_result(ResultCallback<Result> on_done, std::type_identity_t<StatusOr<Result>> result);
   void read_batch(BackgroundQueue queue, const std::vector<VersionQuery>& queries,
                   bool awaits_object_store, ResultCallback<std::vector<VersionRange>> on_done);
+  // `checkpoint_count` is that of the run's shard before the scan.
+  void keep_scanned_run(uint64_t checkpoint_count,
+                        const std::shared_ptr<const ScannedMemberships>& run);
   void verify_listing(const ListingQuery& query, ListingCandidates candidates,
                       ResultCallback<ListingPage> on_done);
 
