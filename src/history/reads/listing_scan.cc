@@ -113,7 +113,10 @@ class ListingScan {
       const std::string prefix = make_membership_prefix(shard, membership);
       SUBSPACE_RETURN_IF_ERROR(scan_store(prefix, after_vessel, range, read_interval));
       if (skip_count >= kMinCachedSkipCount) {
-        run.last_vessel = is_at_prefix(*cursor_, prefix) ? run.entries.back().vessel : kMaxVesselId;
+        // Up to the first unread key, so that the next page's run adjoins this one.
+        run.last_vessel = is_at_prefix(*cursor_, prefix)
+                              ? VesselId(parse_trailing_vessel(cursor_->get_key()).value - 1)
+                              : kMaxVesselId;
         new_runs_.push_back(std::make_shared<const ScannedMemberships>(std::move(run)));
       }
     }

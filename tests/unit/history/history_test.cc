@@ -1,3 +1,6 @@
+#include <map>
+#include <random>
+
 #include <gtest/gtest.h>
 
 #include "common/slot.h"
@@ -192,6 +195,80 @@ TEST_F(HistoryTest, ShortListingPageDoesNotNameAFutureVessel) {
       node.list_vessels({kEarth, UniverseTime(50), first.next_after_vessel, 10}).value();
   EXPECT_EQ(second.versions.size(), 1);
   EXPECT_EQ(second.next_after_vessel, VesselId());
+}
+
+TEST_F(HistoryTest, RepeatedListingSkipsLaterVesselsWithinOnePage) {
+  for (uint16_t slot = 0; slot < 20000; ++slot)
+    launch_vessel(make_vessel_id(Slot(slot), 1), UniverseTime(100));
+  node.checkpoint_all();
+  const auto count_pages = [&] {
+    int page_count = 0;
+    for (VesselId after; page_count == 0 || after != VesselId(); ++page_count)
+      after = node.list_vessels({kEarth, UniverseTime(50), after, 10}).value().next_after_vessel;
+    return page_count;
+  };
+  EXPECT_EQ(count_pages(), 3);
+  EXPECT_EQ(count_pages(), 1);
+}
+
+TEST_F(HistoryTest, ListingsAtRandomTimesMissNoVesselAcrossCheckpoints) {
+  std::mt19937_64 random(1);
+  std::map<VesselId, TimeInterval> lifetimes;
+  for (uint64_t serial = 1; serial <= 3000; ++serial) {
+    const VesselId vessel = make_vessel_id(Slot(random() % 50), serial);
+    const UniverseTime stamp(static_cast<int64_t>(random() % 1000));
+    launch_vessel(vessel, stamp);
+    lifetimes[vessel] = {stamp, kEndOfTime};
+    if (auto& [id, lifetime] = *std::next(lifetimes.begin(), random() % lifetimes.size());
+        serial % 5 == 0 && lifetime.end == kEndOfTime) {
+      lifetime.end = lifetime.start + Milliseconds(random() % 300);
+      append_event(id, v1::WRITE_KIND_REMOVE, lifetime.end);
+    }
+    if (serial % 400 == 0) node.start_checkpoint(0);
+    if (serial % 20 != 0) continue;
+
+    ListingQuery query{kEarth, UniverseTime(static_cast<int64_t>(random() % 300)),
+                       make_vessel_id(Slot(random() % 25), 0), 1 + random() % 60};
+    std::vector<VesselId> expected;
+    for (const auto& [id, lifetime] : lifetimes) {
+      if (id > query.after_vessel && lifetime.contains(query.time)) expected.push_back(id);
+    }
+    std::vector<VesselId> listed;
+    do {
+      const ListingPage page = node.list_vessels(query).value();
+      for (const VersionPtr& version : page.versions) listed.push_back(version->vessel);
+      query.after_vessel = page.next_after_vessel;
+    } while (query.after_vessel != VesselId());
+    ASSERT_EQ(listed, expected) << serial;
+  }
+}
+
+TEST_F(HistoryTest, CachedVersionAnswersOnlyQueriesWithinItsInterval) {
+  launch_vessel(kVessel, UniverseTime(1000));
+  append_event(kVessel, v1::WRITE_KIND_RENAME, UniverseTime(100'000));
+  append_event(kVessel, v1::WRITE_KIND_REMOVE, UniverseTime(200'000));
+  node.checkpoint_all();
+  const auto make_query = [](int64_t start_ms, int64_t end_ms) {
+    return VersionQuery{kVessel, {UniverseTime(start_ms), UniverseTime(end_ms)}};
+  };
+  const auto is_cached = [&](int64_t start_ms, int64_t end_ms) {
+    return node.get_reader().find_cached_versions(make_query(start_ms, end_ms)).has_value();
+  };
+  EXPECT_FALSE(is_cached(5000, 6000));
+  ASSERT_TRUE(node.wait_for_result<std::vector<VersionRange>>([&](auto on_done) {
+                    node.get_reader().read_local_versions({make_query(5000, 6000)}, on_done);
+                  })
+                  .ok());
+  const VersionRange range =
+      node.get_reader().find_cached_versions(make_query(1000, 100'000)).value();
+  ASSERT_EQ(range.versions.size(), 1);
+  EXPECT_EQ(range.versions[0]->sequence, 1);
+  EXPECT_EQ(range.next_stamp, UniverseTime(100'000));
+  EXPECT_FALSE(is_cached(999, 2000));
+  EXPECT_FALSE(is_cached(99'999, 100'001));
+  EXPECT_FALSE(is_cached(100'000, 100'000));
+  node.simulation.run_for(61s);
+  EXPECT_FALSE(is_cached(5000, 6000));
 }
 
 TEST_F(HistoryTest, CorruptRecordsAreReported) {

@@ -36,21 +36,21 @@ TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeetAndStatesIfThe
   }
 
   const Tube scene{heads[kVesselCount / 2].motion, 1000, {UniverseTime(0), UniverseTime(1)}};
-  const auto contacts = node.wait_for_result<std::vector<VesselContact>>(
+  const auto contacts = node.wait_for_result<SceneContacts>(
       [&](auto on_done) { index.find_vessels(scene, node.shard_ids, std::move(on_done)); });
-  EXPECT_GE(contacts.value().size(), 21);
+  EXPECT_GE(contacts.value().contacts.size(), 21);
   EXPECT_LT(refresh_count, kVesselCount / 100);
 
   const Tube large_scene{scene.reference, 150e3, scene.interval};
   const auto run_large_query = [&](QuerySize size) {
-    return node.wait_for_result<std::vector<VesselContact>>([&](auto on_done) {
-      index.find_vessels(large_scene, node.shard_ids, std::move(on_done), size);
+    return node.wait_for_result<SceneContacts>([&](auto on_done) {
+      index.find_vessels(large_scene, node.shard_ids, std::move(on_done), {.size = size});
     });
   };
   // The vessels are stale in the first round only.
   for (int round = 0; round < 2; ++round) {
     EXPECT_TRUE(absl::IsOutOfRange(run_large_query(QuerySize::kSmall).status()));
-    EXPECT_EQ(run_large_query(QuerySize::kAny).value().size(), 3001);
+    EXPECT_EQ(run_large_query(QuerySize::kAny).value().contacts.size(), 3001);
   }
 }
 
