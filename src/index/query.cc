@@ -20,7 +20,7 @@ Vector3 get_surface_position(const Tube& tube) {
 
 IndexQuery::IndexQuery(const SolarSystem& system, const Tube& tube, NearestLimit limit)
     : system_(&system), limit_(limit), prepared_(system, tube) {
-  SUBSPACE_CHECK(limit.entry_count > 0);
+  SUBSPACE_CHECK(limit.vessel_count > 0);
   prepared_.cache_start_state();
   probes_ = make_probes(prepared_);
 }
@@ -60,9 +60,8 @@ void IndexQuery::search_levels(std::span<const Level> levels, const Level& newes
   });
 }
 
-// A vessel has about one entry at any one time, so counting those at the start counts vessels.
 void IndexQuery::rank_candidates() {
-  if (ranked_count_ == 0 && candidates_.size() <= limit_.entry_count) return;
+  if (ranked_count_ == 0 && candidates_.size() <= limit_.vessel_count) return;
   const Tube& tube = prepared_.get_tube();
   const UniverseTime time = tube.interval.start;
   for (; ranked_count_ < candidates_.size(); ++ranked_count_) {
@@ -78,16 +77,16 @@ void IndexQuery::rank_candidates() {
       radius_m += norm(PreparedTube(*system_, entry.tube).get_state(time).position -
                        prepared_.get_state(time).position);
     }
-    if (contact_radii_m_.size() == limit_.entry_count) {
-      if (!(radius_m < contact_radii_m_.top())) continue;
-      contact_radii_m_.pop();
-    }
+    const bool is_full = contact_radii_m_.size() == limit_.vessel_count;
+    if (is_full && !(radius_m < contact_radii_m_.top())) continue;
+    if (!counted_vessels_.insert(entry.vessel).second) continue;
+    if (is_full) contact_radii_m_.pop();
     contact_radii_m_.push(radius_m);
   }
 }
 
 void IndexQuery::shrink_radius(double factor) {
-  if (contact_radii_m_.size() < limit_.entry_count) return;
+  if (contact_radii_m_.size() < limit_.vessel_count) return;
   const double radius_m = std::max(contact_radii_m_.top(), limit_.min_radius_m);
   if (!(radius_m < factor * get_radius())) return;
   set_radius(radius_m);

@@ -10,10 +10,10 @@
 
 namespace subspace {
 
-// Limits a query to about the nearest entries.
+// Limits a query to about the nearest vessels.
 struct NearestLimit {
-  // The radius shrinks until this many entries meet the tube at the start of its interval.
-  size_t entry_count = SIZE_MAX;
+  // The radius shrinks until this many vessels meet the tube at the start of its interval.
+  size_t vessel_count = SIZE_MAX;
   double min_radius_m = 0;
 };
 
@@ -46,7 +46,7 @@ class IndexQuery {
   void set_radius(double radius_m);
   // Ranks the new candidates, once there are more than the limit.
   void rank_candidates();
-  // Applies the radius of the nearest entries, if it is at most `factor` times the current one.
+  // Applies the radius of the nearest vessels, if it is at most `factor` times the current one.
   void shrink_radius(double factor);
 
   const SolarSystem* system_;
@@ -56,8 +56,10 @@ class IndexQuery {
   std::vector<Probe> probes_;
   std::vector<Candidate> candidates_;
   size_t ranked_count_ = 0;
-  // For each of the nearest entries, the radius at which it meets the start of the tube.
+  // For each of the nearest vessels, the radius at which it meets the start of the tube.
   std::priority_queue<double> contact_radii_m_;
+  // A tube that has just been closed may still be among the heads too.
+  HashSet<VesselId> counted_vessels_;
 };
 
 }  // namespace subspace
