@@ -62,6 +62,11 @@ void Timeline::add_head(HeldVersionPtr version, uint64_t first_sequence, Monoton
   entries_.back().version = std::move(version);
 }
 
+bool Timeline::holds_range(uint64_t sequence, UniverseTime next_stamp) const {
+  const auto entry = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
+  return entry != entries_.end() && entry->sequence == sequence && entry->next_stamp == next_stamp;
+}
+
 void Timeline::add_run(std::span<const HeldVersionPtr> versions, UniverseTime next_stamp,
                        MonotonicTime expiry) {
   if (versions.empty()) {

@@ -33,6 +33,8 @@ class Timeline {
   Selection select_version(UniverseTime time, ClusterTime low_watermark) const;
   // The start of the gap that contains `time`, if there is one.
   std::optional<UniverseTime> find_gap(UniverseTime time) const;
+  // Whether version `sequence` is held, and known to be in effect until exactly `next_stamp`.
+  bool holds_range(uint64_t sequence, UniverseTime next_stamp) const;
   // Whether an event may lie after `sequence` and at or before `time`.
   bool may_have_event(uint64_t sequence, UniverseTime time) const;
   // Calls `visit` with each held version in the same range.

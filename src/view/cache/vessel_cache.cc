@@ -77,8 +77,11 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now
   absl::InlinedVector<HeldVessel::Observation, kMaxPrefetchedObserverCount> observations;
   for (const FeedRun& run : runs) vessels_.prefetch(run.header.vessel);
   for (const FeedRun& run : runs) {
-    if (const HeldVessel* vessel = find_vessel(run.header.vessel))
-      prefetch_object(vessels.emplace_back(vessel));
+    const HeldVessel* vessel = find_vessel(run.header.vessel);
+    if (vessel == nullptr) continue;
+    prefetch_object(vessel);
+    // A contact seldom concerns the vessel's observers.
+    if (run.header.cause != RunCause::kContact) vessels.push_back(vessel);
   }
   for (const HeldVessel* vessel : vessels) {
     vessel->timeline.prefetch_head();
@@ -196,7 +199,12 @@ void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, Monotoni
       timeline.add_run({}, decoded_[0]->stamp, {});
   }
   const std::optional<uint64_t> assumed_head = find_head_sequence(timeline);
+  // Each landing in the past brings its members' versions again, and the tables of all other
+  // players at the site observe those vessels.
+  const bool is_repeated = run.cause == RunCause::kContact && decoded_.size() == 1 &&
+                           timeline.holds_range(decoded_[0]->sequence, run.next_stamp);
   timeline.add_run(decoded_, run.next_stamp, now + kFetchedRetention);
+  if (is_repeated) return;
   // A run that was sent for a closed subscription may have passed an old version off as the head.
   if (assumed_head && assumed_head != find_head_sequence(timeline)) report_missed_writes(vessel);
   for (const auto& [observer, index, is_muted] : vessel.observers) observer->on_range_added(index);
