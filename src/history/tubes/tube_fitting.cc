@@ -15,6 +15,14 @@ namespace {
 // lets one tube hold a long coast together with the burn that ends it.
 constexpr double kMaxRadiusM = 25000;
 constexpr double kMaxRoundingErrorM = 2000;
+// The vessels of a crowded site are metres apart, and a scene there has to load each whose tube
+// meets it. So a vessel that stays landed keeps a narrow tube, whatever it does before and after.
+constexpr Milliseconds kMinParkedDuration = 10min;
+constexpr double kMaxParkedRadiusM = 10;
+
+bool is_parked(const Tube& tube) {
+  return tube.reference.is_landed && tube.interval.end - tube.interval.start >= kMinParkedDuration;
+}
 
 bool has_tubes(const Version& version) {
   return !version.is_removal() && !version.attributes->is_docked();
@@ -22,9 +30,12 @@ bool has_tubes(const Version& version) {
 
 bool try_extend_tube(const SolarSystem& system, Tube& tube, const Tube& segment) {
   if (tube.interval.end != segment.interval.start) return false;
+  const double max_radius_m =
+      is_parked(tube) || is_parked(segment) ? kMaxParkedRadiusM : kMaxRadiusM;
+  if (is_parked(segment) && tube.radius_m > max_radius_m) return false;
   const std::optional<Deviation> deviation =
       bound_deviation(system, segment.reference, tube.reference, segment.interval,
-                      {kMaxRadiusM, std::numeric_limits<double>::infinity()});
+                      {max_radius_m, std::numeric_limits<double>::infinity()});
   if (!deviation) return false;
   tube.radius_m = std::max(tube.radius_m, std::ceil(deviation->position_m + segment.radius_m));
   tube.interval.end = segment.interval.end;
@@ -57,6 +68,7 @@ Motion round_motion(const Body& body, const Motion& exact) {
 
 // Returns a slightly wider tube that contains `tube` and takes a third less space.
 Tube round_tube(const SolarSystem& system, const Tube& tube) {
+  if (is_parked(tube)) return tube;
   const Motion rounded = round_motion(system.get_body(tube.reference.body), tube.reference);
   const std::optional<Deviation> deviation =
       bound_deviation(system, tube.reference, rounded, tube.interval,

@@ -271,6 +271,28 @@ TEST_F(HistoryTest, CachedVersionAnswersOnlyQueriesWithinItsInterval) {
   EXPECT_FALSE(is_cached(5000, 6000));
 }
 
+TEST_F(HistoryTest, SceneFindsNoVesselThatWasParkedOutsideItAndMovedLater) {
+  const auto make_parked_motion = [](int64_t offset_m, Milliseconds time) {
+    Motion motion{.body = kMoon, .is_landed = true};
+    motion.epoch = UniverseTime() + time;
+    motion.position_mm = {1'737'400'000, 1000 * offset_m, 0};
+    return motion;
+  };
+  get_shard().append(
+      std::make_shared<Version>(generator.make_launch(kVessel, make_parked_motion(1040, 0h), {})));
+  for (const Motion& motion : {make_parked_motion(0, 1h), make_parked_motion(-1040, 1h + 1min)}) {
+    get_shard().append(
+        std::make_shared<Version>(generator.make_update(*get_shard().find_head(kVessel), motion)));
+  }
+  append_event(kVessel, v1::WRITE_KIND_REMOVE, UniverseTime() + 2h);
+  node.checkpoint_all();
+  node.simulation.run_for(1s);
+  const Motion centre = make_parked_motion(0, 0h);
+  EXPECT_EQ(count_contacts(centre, 30min / 1ms), 0);
+  EXPECT_EQ(count_contacts(centre, (1h + 1s) / 1ms), 1);
+  EXPECT_EQ(count_contacts(centre, 90min / 1ms), 0);
+}
+
 TEST_F(HistoryTest, CorruptRecordsAreReported) {
   launch_vessel(kVessel, UniverseTime(0), "definition");
   // Enough for a stored segment of keyframes.
