@@ -1,0 +1,22 @@
+#include "simulated_fixture.h"
+
+namespace subspace {
+namespace {
+
+using QuietReadTest = SimulatedClusterTest;
+
+// The time is virtual.
+TEST_F(QuietReadTest, SuccessiveLookUpsWaitForNoRound) {
+  constexpr int kLookupCount = 100;
+  const VesselId vessel = import_vessels({make_landed_vessel()}).front();
+  for (size_t node_index = 0; node_index < 3; ++node_index) {
+    BlockingClient& player = connect_to_node({PlayerId(1 + node_index)}, node_index);
+    const MonotonicTime start_time = get_runtime().loop.get_time();
+    for (int count = 0; count < kLookupCount; ++count) EXPECT_GRANTED(player.get_vessel(vessel));
+    EXPECT_LT((get_runtime().loop.get_time() - start_time) / kLookupCount,
+              options_.node.replication.round_interval / 2);
+  }
+}
+
+}  // namespace
+}  // namespace subspace
