@@ -15,6 +15,7 @@
 | [backup](decisions/backup.md) | Backups |
 | [bot-handshakes](decisions/bot-handshakes.md) | The bots' TLS handshakes |
 | [bots-on-many-machines](decisions/bots-on-many-machines.md) | Bots on many machines |
+| [buffer-admission](decisions/buffer-admission.md) | One controller for the gateway's buffers |
 | [checker](decisions/checker.md) | An independent record checker |
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
@@ -29,6 +30,7 @@
 | [crowds-and-corrections](decisions/crowds-and-corrections.md) | Crowds, corrections, and work that need not happen |
 | [damaged-files](decisions/damaged-files.md) | Missing and damaged files |
 | [dashboard](decisions/dashboard.md) | A dashboard that stays fast with 2,000,000 vessels |
+| [definition-batches](decisions/definition-batches.md) | Definitions in compressed batches |
 | [definition-dictionary](decisions/definition-dictionary.md) | A dictionary for definitions |
 | [detach](decisions/detach.md) | Detach |
 | [emulated-faults](decisions/emulated-faults.md) | Slow machines without privileges |
@@ -43,6 +45,7 @@
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
+| [nearest-first-scenes](decisions/nearest-first-scenes.md) | A landing costs what its view holds |
 | [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |
 | [node-lifecycle](decisions/node-lifecycle.md) | One state machine for a node's identity and readiness |
 | [object-store](decisions/object-store.md) | Moving cold history to an object store |
@@ -69,6 +72,7 @@
 | [slow-nodes](decisions/slow-nodes.md) | Load leaves a slow node |
 | [sparse-huge-pages](decisions/sparse-huge-pages.md) | The gaps of sparse huge pages |
 | [suspension](decisions/suspension.md) | Restarting while another node is absent |
+| [slow-listings](decisions/slow-listings.md) | Slow listings, and a lone read |
 | [third-vessels-and-frames](decisions/third-vessels-and-frames.md) | Rules that need a third vessel or a second frame |
 | [time-model](decisions/time-model.md) | The time model |
 | [tls-records](decisions/tls-records.md) | TLS records |
