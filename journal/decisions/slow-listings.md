@@ -45,3 +45,7 @@ them at once, up to 5,000 times a second. An empty listing went from 11 to 14 ms
 **A wrong guess.** At first only steady updates made a node busy. Under commands alone it then sent 662 batches a second instead of at most 512, which
 `RoundsBoundSyncsAndSendsUnderLoad` caught. A node is now busy too once a leader has sent entries in 40 of the last 64 slots; idle entries take 26.
 On a busy node a read still waits for the round.
+
+The first version also requested no round after an early send. One seed of `ViewsLeaveDepartingReplicasBeforeTheyLag` then had a gap of
+250 ms, which is its limit. With the round it passes, but the cause was not found. Neither was the reason why, in the simulator, reads on the
+last node take 11 ms during the cluster's first second.

@@ -253,8 +253,10 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     for (const ShardId shard : running_shards_) {
       if (ReplicaGroup* group = find_group(shard)) group->execute_output();
     }
-    if (outbox.send_urgent_batches())
-      rounds_.admit_early_send() ? outbox.send_batches() : request_round(RoundCause::kOther);
+    if (outbox.send_urgent_batches()) {
+      if (rounds_.admit_early_send()) outbox.send_batches();
+      request_round(RoundCause::kOther);
+    }
     log->delay_syncs(rounds_.get_sync_delay());
     if (rounds_.is_round_open()) {
       const auto is_awaiting_commit = [](const auto& entry) {

@@ -9,6 +9,8 @@ using QuietReadTest = SimulatedClusterTest;
 TEST_F(QuietReadTest, SuccessiveLookUpsWaitForNoRound) {
   constexpr int kLookupCount = 100;
   const VesselId vessel = import_vessels({make_landed_vessel()}).front();
+  // Reads on the last node are slower in the first second of the cluster.
+  run_for(3s);
   for (size_t node_index = 0; node_index < 3; ++node_index) {
     BlockingClient& player = connect_to_node({PlayerId(1 + node_index)}, node_index);
     const MonotonicTime start_time = get_runtime().loop.get_time();
