@@ -101,8 +101,10 @@ std::vector<NodeId> ReplicaReconciler::choose_voters(ShardId group) const {
   const internal::Placement& placement = topology_.placements(group.value);
   std::vector<NodeId> voters = list_voters(placement);
   if (placement.departing_nodes().empty()) return voters;
-  const std::vector<NodeId> current_voters = replicas_.get_group_status(group)->voters;
-  auto missing_count = std::ssize(voters) - std::ssize(current_voters);
+  const GroupStatus status = *replicas_.get_group_status(group);
+  // A suspension must not recall a node whose move has converged, and which may delete its replica.
+  auto missing_count = std::ssize(voters) - std::ssize(status.voters) -
+                       std::ranges::count(voters, status.suspended_node);
   for (const uint32_t id : placement.departing_nodes()) {
     if (peers_.is_link_up(NodeId(id)) && missing_count-- > 0) voters.emplace_back(id);
   }

@@ -268,6 +268,7 @@ GroupStatus ReplicaGroup::get_status() const {
                      .term = raft_.get_term(),
                      .voters = configuration.voters,
                      .learners = configuration.learners,
+                     .suspended_node = configuration.suspended_node,
                      .is_membership_change_pending = configuration.index > log.get_commit_index(),
                      .last_index = log.get_last_index(),
                      .commit_index = log.get_commit_index(),
