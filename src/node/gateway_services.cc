@@ -25,8 +25,7 @@ std::vector<std::string> list_client_addresses(const LoopContext& context) {
     if (context.router.is_stopping(NodeId(record.id()))) continue;
     has_data_node |= !record.is_gateway_only();
     if (record.is_draining() || is_fenced(topology, record.id())) continue;
-    const bool is_avoided = (is_stopping && record.machine() == local_record->machine()) ||
-                            context.router.is_slow(NodeId(record.id()));
+    const bool is_avoided = is_stopping && record.machine() == local_record->machine();
     (is_avoided ? avoided_addresses : addresses).push_back(record.client_address());
   }
   if (!has_data_node) return {};

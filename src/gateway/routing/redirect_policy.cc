@@ -1,5 +1,7 @@
 #include "gateway/routing/redirect_policy.h"
 
+#include <algorithm>
+
 #include "common/path_counter.h"
 #include "gateway/routing/shard_health.h"
 
@@ -13,6 +15,11 @@ constexpr Duration kMinArrivalInterval = 12ms;
 
 void RedirectPolicy::set_topology(const internal::Topology& topology) {
   pool_.set_topology(topology);
+  slow_addresses_.clear();
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    if (context_.router.is_slow(NodeId(record.id())))
+      slow_addresses_.push_back(record.client_address());
+  }
   preferred_leaders_.clear();
   for (const internal::Placement& placement : topology.placements()) {
     preferred_leaders_.emplace_back(placement.target_nodes().empty() ? placement.nodes(0)
@@ -39,8 +46,12 @@ std::string_view RedirectPolicy::choose_standby_address(const Player& player) co
 std::string_view RedirectPolicy::choose_exit_address(const Player& player) {
   std::string_view address = choose_standby_address(player);
   if (address.empty()) address = choose_login_address(player);
-  const std::vector<std::string>& addresses = context_.addresses;
-  if (!address.empty() || addresses.empty()) return address;
+  if (!address.empty() || context_.addresses.empty()) return address;
+  std::vector<std::string_view> addresses(context_.addresses.begin(), context_.addresses.end());
+  const auto is_slow = [this](std::string_view candidate) {
+    return std::ranges::count(slow_addresses_, candidate) != 0;
+  };
+  if (!std::ranges::all_of(addresses, is_slow)) std::erase_if(addresses, is_slow);
   return addresses[context_.loop.generate_random() % addresses.size()];
 }
 

@@ -45,6 +45,7 @@ class RedirectPolicy {
   GatewayPool pool_;
   // By shard: the node that will lead it once the cluster has settled.
   std::vector<NodeId> preferred_leaders_;
+  std::vector<std::string> slow_addresses_;
   // By node: when the next online player may be sent there.
   std::map<NodeId, MonotonicTime> next_move_times_;
 };
