@@ -25,7 +25,7 @@ struct ReplicationOptions {
 
   // A round proposes and sends for all groups together. Under load there is one per
   // round_interval; after an idle period, up to max_round_burst start without delay.
-  Duration round_interval = 8ms;
+  Duration round_interval = 4ms;
   // Sleep between rounds. A loop that relays replies to gateway loops must not.
   bool coalesces_wakeups = true;
   int max_round_burst = 8;
@@ -34,9 +34,9 @@ struct ReplicationOptions {
   // used. 23 ms took 1,200 players from 2.06 to 1.53 cores, but missed the acknowledgement target
   // around faults: use it where CPU matters more than 6 ms. See
   // journal/measurements/cost-per-node.md.
-  Duration update_commit_target = 16ms;
+  Duration update_commit_target = 8ms;
   // How far into a round a sync may wait for entries. Later ones need a second sync.
-  Duration sync_delay = 5ms;
+  Duration sync_delay = 2ms;
   Duration read_barrier_timeout = 1s;
   size_t max_read_barriers = 65536;  // per group
 

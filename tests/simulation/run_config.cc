@@ -45,7 +45,7 @@ NodeOptions generate_node_options(SeededRandom& random) {
   };
   replication.checkpoint_interval = choose_value<Duration>(random, {300ms, 1s, 3s, 10s});
   replication.snapshot_timeout = choose_value<Duration>(random, {2s, 20s});
-  replication.update_commit_target = choose_value<Duration>(random, {0ms, 16ms, 16ms, 23ms});
+  replication.update_commit_target = choose_value<Duration>(random, {0ms, 8ms, 8ms, 15ms});
   replication.log.segment_bytes = choose_value(random, {4 << 10, 32 << 10, 256 << 10});
   replication.log.prewrite_bytes = 4 << 10;
   replication.log.max_spare_segments = choose_value(random, {0, 2, 16});

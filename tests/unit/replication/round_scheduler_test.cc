@@ -38,7 +38,8 @@ class RoundSchedulerTest : public testing::Test {
   SimulatedMachine machine_{simulation_, "node"};
   EventLoop& loop_ = machine_.get_loop();
   ClusterClock clock_{loop_};
-  ReplicationOptions options_{.update_commit_target = 23ms};
+  ReplicationOptions options_{
+      .round_interval = 8ms, .update_commit_target = 23ms, .sync_delay = 5ms};
   RoundScheduler rounds_{loop_, clock_, options_, [this] { run_round(); }};
   Timer commit_timer_{loop_, [this] { rounds_.record_progress(false, false); }};
   Duration commit_delay_ = 2ms;
