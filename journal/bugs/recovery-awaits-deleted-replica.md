@@ -1,6 +1,6 @@
 # A restarted replica waits for a member that has no replica
 
-Open. Reproduce at commit 1903b0d5 with `subspace-simulate --seed 25 --trace`. Later commits change the
+Likely fixed. Reproduce at commit 1903b0d5 with `subspace-simulate --seed 25 --trace`. Later commits change the
 random streams, so the seed passes there without a fix.
 
 Shard 2 has no leader 60 s after all faults have healed, while node 1 is being drained:
@@ -16,9 +16,8 @@ Shard 2 has no leader 60 s after all faults have healed, while node 1 is being d
 committed and the latest configuration both list it, because that normally proves them out of date. Only a
 leader can remove the node from the configuration, and an election needs a recovering replica's vote.
 
-Not confirmed: the likely sequence is that a move to node 3 was cancelled, node 3 deleted its replica, and
-nodes 6 and 8 restarted before the leader had removed that learner. Whether the suspension of absent voters
-is needed for it is unknown.
+**Likely cause, found by reading.** The reconciler recalls a departing node while a group has fewer voters than its placement. A
+[suspension](../decisions/suspension.md) lowers that count, also after the move has been reported as converged. The leader then added node 3
+as a learner while the topology that deletes its replica was on its way. That fits the two voters and two learners.
 
-Ignoring such an answer would weaken the restart rule. A safer candidate is to keep a node among the
-placement's holders until the leader reports a committed configuration without it.
+**Fix.** A suspended voter counts as a voter there. The fix has not been run on that seed, and has no test of its own.

@@ -34,3 +34,17 @@ transfer waited 0.4 s for its vote; elections went on for 10 s. Leaderships now 
 
 `SlowNodeTest`, in virtual time: from 9 s after the onset, the longest acknowledgement is within 25 ms for a disk with syncs of 100 ms,
 a round trip of 100 ms, and a CPU quota of 25%. Nothing moves if all three nodes have the fault.
+
+One unchecked run on a 32-core machine: 60,000 players and 500,000 vessels on three machines of 7 CPUs, rounds of 8 ms, no profile guidance.
+Each verdict came within about 3 s and named the right resource, and there was no other. The cells are p99 in ms of `update_ack`, `update_delivery`
+and `landing`, which were 26, 96 and 102 before.
+
+| fault | first 10 s | 10 to 20 s | 20 to 30 s | afterwards |
+|---|---|---|---|---|
+| syncs 100 ms late | 65, 127, 279 | 30, 98, 156 | | 25, 94, 109 |
+| link 100 ms slower | 434, 483, 737 | 221, 225, 328 | 28, 98, 109 | 26, 98, 107 |
+| a quarter of the CPU | 3,408, 7,864, 8,913 | 209, 9,437, 17,302 | 65, 606, 19,399 | not run |
+
+**The 10 s are missed for the link, at about 20 s, and for the CPU, at over 30 s.** A gateway loop redirects at most 500 players a second, so
+20,000 on four loops take 10 s; the bots then used 10.5 of their 11 CPUs. A starved node has to redirect with the CPU that it lacks. The write gap
+under the quota was 13 s, and the view gap 21 s. Next: hint all players at once, and let the targets pace them.

@@ -25,7 +25,7 @@ the first cut, so they go on too, and the history forks. Only evidence from outs
 | **Demote A to a marked learner; end the mark in one entry, and promote in the next** | Chosen. It equals removing A and adding it again, so quorums, `recover` and moves needed no change. |
 
 The restart rule skips a learner that the committed configuration and every later one mark. The promotion does not wait for A to catch
-up, which keeps the time with two voters to about 0.3 s after A's first answer.
+up, which keeps the time with two voters to two steps of the reconciler, 100 ms apart.
 
 **The price.** While A is suspended, it cannot replace R or S. If its process has exited, that costs nothing, since its own restart
 would await both. If it was only cut off, and returns just as a second node fails, the group now waits where it used to go on. So a
