@@ -16,8 +16,10 @@ players land again. Single runs; the figure for 250 vessels varies by about 0.4 
 | 3f07c25 | 0.74 | 4.00 | 15.8 | 35.9 |
 | Nearest-first query, and a cache of superseded versions | 1.14 | 1.81 | 2.42 | 8.88 |
 | The three corrections below | 0.67 | 1.00 | 1.55 | 1.97 |
+| The same with gateway and scene loops, beside other runs | 0.93 | 0.66 | 1.32 | 2.59 |
 
 The first step's two changes show in separate columns: the query in the third, and the cache in the second. The corrections were not measured apart.
+The ratio to 250 vessels is 2.3 and 1.4 in the last two runs. With later writes it is 2.0 and 3.9, so these runs do not prove the target of 3 there.
 
 ## The query
 
@@ -48,6 +50,8 @@ I expected the cache to finish the case of later writes. It left 8.9 ms.
 |---|---|---|---|---|
 | 3f07c25 | 2.73 | 12,321 ms | 123 ms | 13,702 |
 | this design | 1.72 | 115 ms | 102 ms | 35,402 |
+
+A checked run of 56 s, beside four other loads, had no violation in 4,139 scanned cut views. It missed four waits, with a `landing` p99 of 295 ms.
 
 ## The charge
 
