@@ -1,23 +1,40 @@
-# A restarted replica waits for a member that has no replica
+# A restarted replica waited for a member that had no replica
 
-Likely fixed. Reproduce at commit 1903b0d5 with `subspace-simulate --seed 25 --trace`. Later commits change the
-random streams, so the seed passes there without a fix.
+Found by `subspace-simulate --seed 25` at commit 1903b0d5: shard 2 had no leader 60 s after all faults had healed. No release has it,
+because it needs a [suspension](../decisions/suspension.md).
 
-Shard 2 has no leader 60 s after all faults have healed, while node 1 is being drained:
+## Cause
 
-| node | state of group 2 |
+The shard was moving from node 3 to node 8.
+
+| time in s | event |
 |---|---|
-| 1 | candidate, last index 674, 2 voters and 2 learners |
-| 6 | recovering, last index 674, the same configuration, awaits node 3 |
-| 8 | recovering, last index 657, 3 voters, awaits node 3 |
-| 3 | running and current in all other groups, but has no replica of group 2 |
+| 14.74 | The voters are 1, 6 and 8. The placement still lists node 3 as departing. |
+| 16.02 | Node 8 crashes. |
+| 16.84 | Node 6 is elected, and reports that the group has converged. |
+| 16.88 | It suspends node 8, which leaves two voters. |
+| 16.98 | `ReplicaReconciler::choose_voters` counts one voter as missing, and adds node 3 as a learner. |
+| 17.00 | The controller ends the move on the earlier report. Node 3 deletes its replica. |
+| 17.04 | Node 6 crashes before it has removed node 3. |
 
-`RaftRecovery::get_awaited_nodes` keeps waiting for a node that answers `has_replica = false` while the
-committed and the latest configuration both list it, because that normally proves them out of date. Only a
-leader can remove the node from the configuration, and an election needs a recovering replica's vote.
+The restart rule takes "I have no replica" from a member as proof that all known configurations are out of date, so nodes 6 and 8
+awaited node 3, which only a leader could remove.
 
-**Likely cause, found by reading.** The reconciler recalls a departing node while a group has fewer voters than its placement. A
-[suspension](../decisions/suspension.md) lowers that count, also after the move has been reported as converged. The leader then added node 3
-as a learner while the topology that deletes its replica was on its way. That fits the two voters and two learners.
+The controller assumes that a group which has converged stays without its departing nodes. The suspension broke that. Node 3 could
+even become a voter again, and so delete its copy of an entry that only one other node had synced.
 
-**Fix.** A suspended voter counts as a voter there. The fix has not been run on that seed, and has no test of its own.
+## Options
+
+| option | outcome |
+|---|---|
+| Accept that answer from a learner | Unsafe. With voters R and S and learner N, R and N can commit N's promotion and move the group away, all without S. If R then returns with an old disk, N's answer is the only evidence against R and S. |
+| Keep a holder until the leader reports a committed configuration without it | The first guess, but the controller already did that. The configuration changed after the report. |
+| **Count a suspended voter of the placement as present** | Chosen. The restart rule is unchanged. |
+
+`SuspensionAfterConvergenceDoesNotAddTheDepartingNodeAgain` fails without the fix, and seed 25 passes at 1903b0d5 with it.
+
+## What remains
+
+A leader changes members by its own copy of the topology. One that had missed a whole move would also add the departed node, until it
+had stored the newer topology, which peers send on every new link. No run has shown that deadlock. A topology version in each Raft
+configuration would rule it out.

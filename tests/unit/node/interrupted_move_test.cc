@@ -57,6 +57,49 @@ TEST_P(InterruptedMove, SurvivesTheLossOfTheMachineOfBothEndsWhileBothVote) {
   EXPECT_EQ(cluster.get_status()->leaderless_group_count(), 0);
 }
 
+// The controller may already hold the report that lets the departing node delete its replicas.
+TEST_P(InterruptedMove, SuspensionAfterConvergenceDoesNotAddTheDepartingNodeAgain) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(GetParam());
+  SimulatedClusterOptions options;
+  // All groups converge between two rounds of the controller.
+  options.node.control.planning_interval = 10s;
+  SimulatedCluster cluster(simulation, options);
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  const NodeId arriving_node = cluster.create_node();
+  SUBSPACE_ASSERT_OK(cluster.add_nodes({arriving_node}));
+  simulation.run_for(1s);
+  SUBSPACE_ASSERT_OK(cluster.drain_nodes({kDepartingNode}));
+  const ReplicaHost& replicas = *cluster.find_node(NodeId(1))->find_data_services()->replicas;
+  const auto has_converged = [&](ShardId group) {
+    const GroupStatus status = *replicas.get_group_status(group);
+    return status.voters == std::vector{NodeId(1), NodeId(2), arriving_node} &&
+           status.learners.empty() && !status.is_membership_change_pending;
+  };
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return std::ranges::all_of(replicas.list_groups(), has_converged); }, 60s));
+
+  cluster.kill_node(arriving_node);
+  simulation.run_for(3s);
+  ASSERT_EQ(cluster.get_status()->moving_group_count(), replicas.list_groups().size());
+  for (const ShardId group : replicas.list_groups()) {
+    const GroupStatus status = *replicas.get_group_status(group);
+    EXPECT_EQ(status.voters, (std::vector{NodeId(1), NodeId(2)})) << "group " << group.value;
+    EXPECT_EQ(status.learners, std::vector{arriving_node}) << "group " << group.value;
+  }
+
+  SUBSPACE_ASSERT_OK(cluster.restart_node(arriving_node));
+  EXPECT_TRUE(simulation.run_until(
+      [&] {
+        return cluster.find_node(kDepartingNode)
+            ->find_data_services()
+            ->replicas->list_groups()
+            .empty();
+      },
+      60s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedMove, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
