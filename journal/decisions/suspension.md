@@ -45,7 +45,9 @@ unsynced entries. It also covers [commits without the leader's disk](slow-nodes.
 Each of five broken variants fails. The first version of the model also failed, on [a bug of the release](../bugs/learner-commits-before-promotion.md).
 3,000 random schedules of `raft_test` with suspensions, and 34,000 lost disks, had no violation.
 
-## A wrong guess
+200 fresh simulator seeds passed after the fix of [a deadlock with replica moves](../bugs/recovery-awaits-deleted-replica.md).
+
+## Wrong guesses
 
 That a configuration entry has no side effect. A restart kept retained entries only back to the checkpoint's configuration, so the
 suspended node needed a snapshot of every shard afterwards. `RestartOfAllNodesNeedsNoSnapshot` caught it.
