@@ -27,17 +27,22 @@ struct SimulatedBucket {
   ObjectStoreFaults faults;
   // Of listings.
   size_t page_size = 16;
+  // A copy of a bucket gets a location of its own.
+  const SimulatedBucket* located_bucket = nullptr;
+  uint64_t location = 0;
 };
 
 // One process's client of a bucket. Its requests take effect even if the process has died.
 class SimulatedObjectStore final : public ObjectStore {
  public:
   SimulatedObjectStore(Simulation& simulation, EventLoop& loop, SimulatedBucket& bucket)
-      : simulation_(simulation), loop_(loop), bucket_(bucket), events_(simulation) {}
-
-  std::string get_location() const override {
-    return std::to_string(reinterpret_cast<uintptr_t>(&bucket_));
+      : simulation_(simulation), loop_(loop), bucket_(bucket), events_(simulation) {
+    if (std::exchange(bucket.located_bucket, &bucket) != &bucket)
+      bucket.location = loop.generate_random();
+    location_ = bucket.location;
   }
+
+  std::string get_location() const override { return std::to_string(location_); }
   void put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) override;
   void read_range(ObjectRange range, Callback<void(StatusOr<std::string>)> on_done) override;
   void delete_object(std::string name, Callback<void(Status)> on_done) override;
@@ -53,6 +58,7 @@ class SimulatedObjectStore final : public ObjectStore {
   Simulation& simulation_;
   EventLoop& loop_;
   SimulatedBucket& bucket_;
+  uint64_t location_ = 0;
   EventGroup events_;
 };
 

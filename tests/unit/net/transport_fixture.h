@@ -116,8 +116,8 @@ class TransportFixture : public testing::Test {
     return listener_->get_address();
   }
 
-  std::unique_ptr<Connection> connect_to_listener(TcpOptions options = {}) {
-    return make_tcp_network(loop_, std::move(options))->connect(listener_->get_address());
+  std::unique_ptr<Connection> connect_to_listener(const TcpOptions& options = {}) {
+    return make_tcp_network(loop_, options)->connect(listener_->get_address());
   }
 
   static TlsOptions make_tls_options(const CertifiedKey& authority,
