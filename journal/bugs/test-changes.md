@@ -497,3 +497,62 @@ Another reader compared the changes from 954e7fc to d383b84.
 | `outdated_settings_test`, `test_store_purges` | Stricter. |
 
 Afterwards, `EachReplyStartsOneWaitingRead` got a large page for its reply, because a small one raises the limit. Nobody else has read that.
+
+## From 3f07c25 to 2272e6f8
+
+A reader who wrote none of it compared the checker, the simulator, the planted bugs, the models, the scenarios and the tests that lost lines with their
+predecessors. Renamed identifiers, moved includes and calls that follow a changed interface make up most of those lines, and are not listed. The reader
+did not run these tests or the planted bugs, and skimmed the test fixtures.
+
+### Promises
+
+| change | verdict |
+|---|---|
+| A position includes the flight plan. This is the only changed line of `docs/guarantees.md`. | Equal without legs. A client of an earlier release computes wrong positions for vessels with legs; the changelog says so. |
+| A stamp may be older by the time that its upload waited for the node's memory. | **A wider limit:** up to `request_retention_ms` more. It is a pause that the gateway measured, so a stamp that was too old when sent is still refused, as is one in the future or before the last sync. The code extends it for an `Update` in the same frame too, while `docs/limits.md` names only launches and separations. The checker's limit counts from the send and is unchanged. |
+| A cluster with one data node cannot grow. | A removed feature, with an upgrade step. In exchange, a disk from before a growth no longer serves alone. |
+| The detection of forks is deleted. | **Weaker** for disks of 3f07c25; see below. |
+
+### Checker
+
+| change | verdict |
+|---|---|
+| Positions, ranges, detaches and the error bound follow legs. Plans must read back unaltered, and a plan update changes no other attribute. | Stricter. It uses its own propagator. |
+| Between landings, a vessel's presence is unknown if one of its legs started within the lag. | New tolerance, for vessels with legs only. Landings have none. It excuses the vessel at any site, not only at those before and after the leg's start, so a late or wrong entry shows only once the lag has passed. |
+| A plan update counts as an update. | Sound. Cleanup may drop it, so an old view can hold an earlier plan with the same positions. Nothing bounds how that plan differs. |
+| A definition of a batch may belong to any version up to the player's time. | As strict about the future. **Weaker than the check of `GetDefinition`** about the past: a superseded definition passes, although the protocol promises that of the version in the view. The bots now use batches. `DefinitionTest` covers it. |
+| A part of a partitioned run reads back only the vessels that it mentions. | A run in one part is unchanged. The joint check still compares the number of live vessels with the cluster's, so a vessel that no part knows fails it. |
+| Sends are recorded early, and receipts late, by the clock's uncertainty. | Zero by default. In a partitioned run, orders within that margin are not checked. |
+| The definitions are read back in parallel. | The same sample. |
+
+### Simulator, planted bugs, models and scenarios
+
+| change | verdict |
+|---|---|
+| `update_commit_target` is drawn from 0, 8, 8 and 15 ms instead of 0, 16, 16 and 23. | Equivalent. It follows the round from 8 to 4 ms; in rounds, the largest value rose from 2.9 to 3.75. No seed runs the former defaults, which the changelog offers. |
+| Seeds vary the number of loops. A throttled CPU affects one loop in half of the cases. | Wider, but only 1 small cluster in 16 has the single loop that every configuration with `loop_cpu_index` keeps. |
+| Slow machines, flight plans, batches of definitions and overflowing scene queues | Heavier. All seeds now mean other runs, so a seed that failed earlier and passes now shows nothing. Seed 52 failed at a2f6171, with a replica of group 0 that did not catch up behind one cut link. The journal has no diagnosis of it. |
+| The planted bugs follow moved files. Three are new. | Equivalent; none is removed. |
+| `two_vessel_write.pml` has lock modes, and a decision passes an ordering lock. | The same assertions and planted bugs, over more interleavings. |
+| `combined` kills a machine instead of a node. | Heavier. Its figures are not comparable with earlier ones. |
+| The wait for definitions has a limit of 2 s. | Stricter; it had none. No other limit changed. |
+
+### Tests
+
+| change | verdict |
+|---|---|
+| `byte_budget_test`, `read_reservation_test`, `background_thread_test`, `DefinitionCacheTest` | Each case has a successor in `buffer_admission_test`, `thread_pool_test` or `definition_test`. |
+| `LeaderSendsBeforeItsOwnWriteButCommitsAfterIt` became three tests. | The expectation changed with the design: two followers of three commit. That is still a majority on disk, and the leader still counts itself only after its write. |
+| An empty node joins the cluster of its name, instead of neither of two. | Stricter in its result. The sweep of 46 pauses and partitions went with the timer that it tested. |
+| Expected failures in `test_slow_uploads`, `test_stale_cluster`, `bucket_test` and `stale_process_test` must now pass. | Stricter. |
+| A node whose log blocks must serve, and exit with 0. | Stricter. |
+| Two tests grow a cluster from two nodes instead of one. | Lighter, because growth from one is refused. |
+| `wait_for_udp` makes 200 attempts instead of 1,000. | Not looser: its pauses add up to 100 s instead of 500. |
+| `test_orbit` moved its cases to a module. | The same tolerances. |
+| The tests of forks in `sole_data_node_test`, `stale_process_test` and `test_old_disk` are removed. | **Weaker.** The successors show that no new fork can begin. None covers one that has begun. |
+
+**A fork that spans the upgrade merges silently.** On real processes, 3f07c25 grew a cluster from one node to three. Node 1 then served alone from its earlier disk, and
+acknowledged three launches. All nodes were upgraded and started. In two runs of two, all three became ready at 2272e6f8. Node 1 listed the fork's vessels, and nodes 2 and 3
+the true ones, in views marked complete. `OldDiskThatHasServedAloneStopsWhenItMeetsItsPeers` had covered the meeting. An unconfirmed node adopts the later topology and keeps its log, whose
+terms match. It should instead write the file `forked` and exit, before it stores that topology. An old disk that has not served alone waited for its peers and
+caught up. With a wrong `is_sole_data_node`, the node exited when it met them.
