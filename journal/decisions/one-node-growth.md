@@ -19,3 +19,7 @@ the configuration, so an old data directory does not bring it along. If it is se
 **Changed tests.** Six tests grew a one-node cluster in order to fork it. They are replaced by the refusal, and by the wait of a released disk.
 Two tests of growth start from two nodes instead of one. The two stand-alone reproductions of this bug and its predecessor now stop at the refused
 `cluster add`. They restart the only node unattended, grow it, and then expect the copy not to serve, which by the proof only the inode comparison could pass.
+
+**A regression, found by a second tester.** Without the fork checks, a fork that had begun under 3f07c25 and met its peers only after the upgrade merged silently: all three
+nodes were ready, and one listed other vessels than the rest. A node whose released disk lists no other data node now exits when a peer shows a grown cluster, before it stores that
+topology. An old disk that never forked exits too, since nothing tells the two apart any more. It rejoins empty.

@@ -100,8 +100,9 @@ void ProviderKeys::set_keys(std::vector<SigningKey> keys) {
   keys_ = std::make_shared<const std::vector<SigningKey>>(std::move(keys));
 }
 
-bool ProviderKeys::request_fetch() {
+bool ProviderKeys::request_fetch(const Keys& tried_keys) {
   const std::scoped_lock lock(mutex_);
+  if (keys_ != tried_keys) return true;
   is_fetch_requested_ |= !is_current_;
   return !is_current_;
 }

@@ -21,9 +21,9 @@ class ProviderKeys {
   Keys get_keys() const;
   void set_keys(std::vector<SigningKey> keys);
 
-  // For a token that no key verifies. Returns false if the keys are known to be current, and
-  // otherwise asks for a fetch.
-  bool request_fetch();
+  // For a token that none of `tried_keys` verifies. Returns false if those are known to be current,
+  // and otherwise asks for a fetch, unless newer keys have arrived.
+  bool request_fetch(const Keys& tried_keys);
   bool take_fetch_request();
   void set_current(bool is_current);
 

@@ -249,7 +249,7 @@ StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) cons
   const SigningKey* operator_signer = find_signer(operator_keys, *parts);
   const SigningKey* signer = player_signer != nullptr ? player_signer : operator_signer;
   if (signer == nullptr) {
-    if (provider_keys && provider_keys->request_fetch()) {
+    if (provider_keys && provider_keys->request_fetch(fetched_keys)) {
       return absl::UnavailableError(
           "no known key verifies the token, and tokens.jwks_url is being read again");
     }

@@ -36,6 +36,16 @@ Status check_cluster_id(uint64_t actual, uint64_t expected) {
       fmt::format("topology has cluster_id {:016x}, expected {:016x}", actual, expected));
 }
 
+// An earlier release may have served from such a disk alone. Its log then has other entries than
+// its peers' under the same terms, which Raft cannot detect.
+bool predates_growth(const internal::Topology& stored, const internal::Topology& offered,
+                     NodeId local_node) {
+  const internal::NodeRecord* record = find_node_record(stored, local_node);
+  return record != nullptr && !record->is_gateway_only() && !stored.refuses_sole_growth() &&
+         std::ranges::count(stored.nodes(), false, &internal::NodeRecord::is_gateway_only) == 1 &&
+         offered.version() > stored.version() && count_data_nodes(offered) > 1;
+}
+
 }  // namespace
 
 StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& file_system) {
@@ -105,6 +115,14 @@ Status TopologyStore::receive_topology(NodeId sender,
   if (announcement.has_topology()) SUBSPACE_RETURN_IF_ERROR(validate_topology(offered));
   if (newest_.version() != 0) {
     if (!announcement.has_topology()) return absl::OkStatus();
+    if (predates_growth(newest_, offered, peers_.get_local_node())) {
+      const Status error = absl::FailedPreconditionError(
+          fmt::format("the data directory is an old copy: it lists no other data node, but node {} "
+                      "lists {}. To rejoin the cluster, move it aside and start with an empty one",
+                      sender, count_data_nodes(offered)));
+      on_failure_(error);
+      return error;
+    }
     return offer_topology(offered);
   }
   const internal::Topology* candidate = selector_.add_announcement(sender, announcement);

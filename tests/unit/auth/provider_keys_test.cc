@@ -20,6 +20,15 @@ TEST(KeySetTest, SkipsSecretsAndWeakKeys) {
   EXPECT_EQ(keys->front().get_algorithm(), "ES256");
 }
 
+TEST(ProviderKeysTest, KeysThatWereReplacedDuringAVerificationAreNotCurrent) {
+  ProviderKeys provider;
+  const ProviderKeys::Keys tried_keys = provider.get_keys();
+  provider.set_keys(parse_key_set(kKeySet).value());
+  provider.set_current(true);
+  EXPECT_TRUE(provider.request_fetch(tried_keys));
+  EXPECT_FALSE(provider.request_fetch(provider.get_keys()));
+}
+
 TEST(KeySetTest, MutatedSetYieldsNoOtherKey) {
   SeededRandom random(1);
   for (int round = 0; round < 3000; ++round) {

@@ -110,5 +110,17 @@ TEST_F(TopologyStoreTest, PowerLossAtAnyStepKeepsThePublishedVersion) {
   EXPECT_GT(get_node(1).get_topology_version(), 90);
 }
 
+using OldSoleDiskTest = ClusterFixture;
+
+TEST_F(OldSoleDiskTest, NodeFailsAndKeepsItsTopologyWhenAPeerShowsThatTheClusterHasGrown) {
+  Status failure;
+  start_node(1).store.set_failure_listener([&](const Status& error) { failure = error; });
+  offer_topology(1, make_topology(1));
+  start_node(2);
+  offer_topology(2, make_topology(2, 0, /*version=*/5));
+  EXPECT_THAT(failure.ToString(), testing::HasSubstr("old copy"));
+  EXPECT_EQ(get_node(1).get_topology_version(), 1);
+}
+
 }  // namespace
 }  // namespace subspace
