@@ -556,3 +556,7 @@ acknowledged three launches. All nodes were upgraded and started. In two runs of
 the true ones, in views marked complete. `OldDiskThatHasServedAloneStopsWhenItMeetsItsPeers` had covered the meeting. An unconfirmed node adopts the later topology and keeps its log, whose
 terms match. It should instead write the file `forked` and exit, before it stores that topology. An old disk that has not served alone waited for its peers and
 caught up. With a wrong `is_sole_data_node`, the node exited when it met them.
+
+At 79de9828 the forked node exits at each start and rejoins empty, after which all nodes agree (one run, and one with a wrong `is_sole_data_node`). **The case of
+`ForkWithAHigherTopologyVersionIsDetected` fails there.** After 12 changes of settings in the fork, the two peers adopted its topology, which does not list them, and no node
+was ready 20 s later, in two runs of two. Whether the peers erase their replicas was not checked.
