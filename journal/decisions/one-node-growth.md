@@ -23,3 +23,4 @@ Two tests of growth start from two nodes instead of one. The two stand-alone rep
 **A regression, found by a second tester.** Without the fork checks, a fork that had begun under 3f07c25 and met its peers only after the upgrade merged silently: all three
 nodes were ready, and one listed other vessels than the rest. A node whose released disk lists no other data node now exits when a peer shows a grown cluster, before it stores that
 topology. An old disk that never forked exits too, since nothing tells the two apart any more. It rejoins empty.
+If the fork had reached a higher topology version, the peers adopted it instead and stopped serving. They now refuse a one-node topology that lists neither them nor their removal.

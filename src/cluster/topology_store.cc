@@ -36,14 +36,27 @@ Status check_cluster_id(uint64_t actual, uint64_t expected) {
       fmt::format("topology has cluster_id {:016x}, expected {:016x}", actual, expected));
 }
 
+bool may_predate_growth(const internal::Topology& topology) {
+  return !topology.refuses_sole_growth() &&
+         std::ranges::count(topology.nodes(), false, &internal::NodeRecord::is_gateway_only) == 1;
+}
+
 // An earlier release may have served from such a disk alone. Its log then has other entries than
 // its peers' under the same terms, which Raft cannot detect.
 bool predates_growth(const internal::Topology& stored, const internal::Topology& offered,
                      NodeId local_node) {
   const internal::NodeRecord* record = find_node_record(stored, local_node);
-  return record != nullptr && !record->is_gateway_only() && !stored.refuses_sole_growth() &&
-         std::ranges::count(stored.nodes(), false, &internal::NodeRecord::is_gateway_only) == 1 &&
+  return record != nullptr && !record->is_gateway_only() && may_predate_growth(stored) &&
          offered.version() > stored.version() && count_data_nodes(offered) > 1;
+}
+
+// The same from a peer's side. A descendant of `stored` would list the local node or its removal.
+bool is_fork(const internal::Topology& stored, const internal::Topology& offered,
+             NodeId local_node) {
+  return may_predate_growth(offered) && offered.version() > stored.version() &&
+         find_node_record(stored, local_node) != nullptr &&
+         find_node_record(offered, local_node) == nullptr &&
+         std::ranges::count(offered.removed_node_ids(), local_node.value) == 0;
 }
 
 }  // namespace
@@ -122,6 +135,11 @@ Status TopologyStore::receive_topology(NodeId sender,
                       sender, count_data_nodes(offered)));
       on_failure_(error);
       return error;
+    }
+    if (is_fork(newest_, offered, peers_.get_local_node())) {
+      return absl::FailedPreconditionError(
+          "it comes from a data directory that predates the cluster's growth; move that directory "
+          "aside");
     }
     return offer_topology(offered);
   }

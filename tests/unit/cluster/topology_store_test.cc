@@ -122,5 +122,13 @@ TEST_F(OldSoleDiskTest, NodeFailsAndKeepsItsTopologyWhenAPeerShowsThatTheCluster
   EXPECT_EQ(get_node(1).get_topology_version(), 1);
 }
 
+TEST_F(OldSoleDiskTest, PeerRefusesAHigherVersionThatNeverListedIt) {
+  start_node(2);
+  offer_topology(2, make_topology(2, 0, /*version=*/5));
+  start_node(1);
+  offer_topology(1, make_topology(1, 0, /*version=*/13));
+  EXPECT_EQ(get_node(2).get_topology_version(), 5);
+}
+
 }  // namespace
 }  // namespace subspace
