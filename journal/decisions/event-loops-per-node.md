@@ -58,6 +58,37 @@ background threads.
 
 Main loops that relay for gateway loops no longer sleep between rounds, since a reply from a remote leader could wait 4 ms for that. This was in all three runs, and is not measured by itself.
 
+## The routing hint
+
+A login is routed by the player's site, so that a crew shares one scene on one loop. The node looked that site up in the shards. After a machine's
+failure, the look-up waits for elections and saturated reads and then times out, which scatters the crews over the loops just when CPU is short.
+
+Since e527183d the node sends the site and crew keys as an opaque `routing_hint` whenever the crew changes, and with a redirect. A reconnecting client
+copies it into its `Login`, and no look-up is made. A forged hint selects only among the gateways that have capacity.
+
+## How many loops of each kind
+
+`combined_machine_loss --duration 150` at e527183d, on 21 CPUs, unchecked, without profile guidance, with 8 ms rounds. One run each. Loops are per
+machine of 7 CPUs, beside the main loop. Waits are the worst window's p99 in ms.
+
+| scene + gateway loops | write gap | view gap | cores | `update_ack` | `update_delivery` | `landing` | degraded view time | write gap after the machine's return |
+|---|---|---|---|---|---|---|---|---|
+| **1 + 5, bound** (the default) | 2.3 s | 4.8 s | 11.6 | 336 | 242 | 295 | 1% | 2.1 s |
+| 2 + 4, bound | 3.2 s | 5.5 s | 11.8 | 49 | 426 | 5,243 | 3.8% | 0.2 s |
+| 2 + 6, unbound | 2.6 s | 5.0 s | 12.6 | 672 | 418 | 287 | 1.6% | not noted |
+
+The first run took 13.7 GiB, had a p99 of 135 ms for `command` and 201 ms for `chat`, and a bot lag of 34 ms. After the failure its gateway loops were 85 to 88% busy and
+its main loop 72%. During the second run the host withheld 1.4 cores, so that row is pessimistic.
+
+We kept 1 + 5, which had the shortest gaps after the kill, the least CPU and the fewest degraded views. It is not best in everything: 2 + 4 had a far better `update_ack`
+and gap after the return. No layout met every wait, and one run each does not establish the smaller differences.
+
+At 92de0b87, with 1 + 4 loops, the gaps were 11.7 and 10.9 s. Five changes lie between that run and these, and **were not measured separately**: the routing hint, the fifth
+gateway loop, the readiness condition that keeps players from a restarted node until it has caught up, cheaper handshakes in the bots, and feeds that keep sending differences
+without credit. The handshakes are a change to the benchmark, not to the server.
+
+[loop-layout](../measurements/loop-layout.md) has the later runs with profile guidance.
+
 ## Not done: TLS resumption
 
 22,000 players reconnect after the kill, and the bots took 10.5 of their 11 CPUs meanwhile. Resumption would spare both sides the certificate. It needs a ticket key that all
