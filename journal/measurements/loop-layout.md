@@ -95,3 +95,17 @@ were far better, but they ended at 150 s, did not record, and had 8 ms rounds. N
 
 The run reached its timeout of 300 s before the measurement began. The import took 167 s, and after about 130 s of the ramp 59,692 of 60,000 players were online. Logins had slowed to
 about 50 a second, with the server at 13.0 to 14.0 cores and the bots at 9.3. The release had stalled at 52,154. No wait and no byte rate was measured. Allow 7 minutes for this run.
+
+## The whole of `combined_machine_loss`, unchecked
+
+One run at 939bbd0a on 21 CPUs, without profile guidance or a record. The bots lagged 34 ms, so this run offered its load. Writes waited up to 6.4 s and views 10.3 s.
+
+| phase | cores | p99, ms: `update_ack`, `update_delivery`, `landing` | missed waits |
+|---|---|---|---|
+| together | 12.2 | 22, 92, none | 0 |
+| splitting | 12.8 | 18, 90, 96 | 0 |
+| split, with the storm and the kill | 12.2 | 41, 139, 135 | 4 |
+| gathering, after the machine's return | 16.2 | 86, 201, 4,850 | 6 |
+| gathered | 17.2 | 2,064, 1,376, 3,736 | 6 |
+
+So the waits also worsen after the machine's return when the bots keep up. The runs that ended at 150 s did not reach the last phase. The cause is not traced.
