@@ -560,3 +560,6 @@ caught up. With a wrong `is_sole_data_node`, the node exited when it met them.
 At 79de9828 the forked node exits at each start and rejoins empty, after which all nodes agree (one run, and one with a wrong `is_sole_data_node`). **The case of
 `ForkWithAHigherTopologyVersionIsDetected` fails there.** After 12 changes of settings in the fork, the two peers adopted its topology, which does not list them, and no node
 was ready 20 s later, in two runs of two. Whether the peers erase their replicas was not checked.
+
+Since 939bbd0a the peers refuse that topology, and their logs name the remedy. In one run of the same case no node was ready after 20 s either; the peers presumably
+await the forked node under the restart rule. Their recovery after its directory is moved aside was not run. `OldSoleDiskTest` covers both refusals, and has had no second reader.
