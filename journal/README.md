@@ -44,6 +44,7 @@
 | [identity-providers](decisions/identity-providers.md) | Keys and accounts of an identity provider |
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
+| [log-spill](decisions/log-spill.md) | Keeping an absent replica's log on disk |
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
 | [nearest-first-scenes](decisions/nearest-first-scenes.md) | A landing costs what its view holds |
 | [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |

@@ -204,7 +204,9 @@ bool RaftLeader::is_needed_for_quorum(const Peer& peer) const {
 }
 
 bool RaftLeader::can_send_entry(const Peer& peer) const {
-  if (peer.is_probing || peer.sent_index == log_.get_last_index()) return false;
+  if (peer.is_probing || peer.sent_index == log_.get_last_index() ||
+      !log_.is_loaded(peer.sent_index + 1))
+    return false;
   if (peer.sent_index < log_.get_commit_index() && peer.catch_up_bytes == 0 &&
       !is_needed_for_quorum(peer))
     return false;
@@ -257,6 +259,14 @@ LogIndex RaftLeader::get_replicated_index() const {
   LogIndex index = log_.get_commit_index();
   for (const Peer& peer : peers_) index = std::min(index, peer.match_index);
   return index;
+}
+
+std::vector<LogIndex> RaftLeader::list_sent_indexes() const {
+  std::vector<LogIndex> indexes;
+  for (const Peer& peer : peers_) {
+    if (!peer.is_probing && is_responsive(peer.node)) indexes.push_back(peer.sent_index);
+  }
+  return indexes;
 }
 
 LogIndex RaftLeader::get_match_index(NodeId node) const {

@@ -39,6 +39,7 @@ class RaftLeader {
   bool is_keeping_up(NodeId node) const;
   LogIndex get_match_index(NodeId node) const;
   LogIndex get_replicated_index() const;
+  std::vector<LogIndex> list_sent_indexes() const;
 
  private:
   struct Peer {

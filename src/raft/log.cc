@@ -17,7 +17,7 @@ const RaftLog::Record& RaftLog::get_record(LogIndex index) const {
 }
 
 const RaftEntry& RaftLog::get_entry(LogIndex index) const {
-  SUBSPACE_CHECK(index > get_base_index());
+  SUBSPACE_CHECK(index > get_base_index() && is_loaded(index));
   return get_record(index).entry;
 }
 
@@ -84,6 +84,25 @@ void RaftLog::compact_through(LogIndex index) {
   records_.front().entry.data = nullptr;
   configurations_.erase(configurations_.begin(),
                         configurations_.begin() + find_configuration(get_base_index()));
+}
+
+void RaftLog::unload_entries(LogIndex after, LogIndex last) {
+  SUBSPACE_CHECK(last <= commit_index_);
+  for (LogIndex index = std::max(after, get_base_index()) + 1; index <= last; index = index + 1) {
+    Record& record = records_[index.value - get_base_index().value];
+    record.entry.data = nullptr;
+    record.is_loaded = false;
+  }
+}
+
+void RaftLog::reload_entries(std::span<const RaftEntry> entries) {
+  for (const RaftEntry& entry : entries) {
+    if (entry.index <= get_base_index()) continue;
+    SUBSPACE_CHECK(contains(entry.get_position()));
+    Record& record = records_[entry.index.value - get_base_index().value];
+    record.entry.data = entry.data;
+    record.is_loaded = true;
+  }
 }
 
 }  // namespace subspace

@@ -93,6 +93,10 @@ class Raft {
   const RaftLog& get_log() const { return log_; }
   // Frees the entries up to `index`, which a checkpoint must cover.
   void compact_log(LogIndex index);
+  // The host keeps the data of applied entries elsewhere. A follower that needs one waits until the
+  // host has reloaded it.
+  void unload_entries(LogIndex after, LogIndex last) { log_.unload_entries(after, last); }
+  void reload_entries(std::span<const RaftEntry> entries) { log_.reload_entries(entries); }
   // On the leader: the transfer to `peer` has ended, successfully or not.
   void on_snapshot_finished(NodeId peer);
   // The host has durably replaced its state by a snapshot, and applies entries after it from now
@@ -127,6 +131,10 @@ class Raft {
   NodeId get_leader() const { return leader_node_; }
   // On the leader, what `peer` is known to store; otherwise zero.
   LogIndex get_match_index(NodeId peer) const;
+  // On the leader: the last index that was sent to each follower that accepts entries.
+  std::vector<LogIndex> list_sent_indexes() const {
+    return leader_ ? leader_->list_sent_indexes() : std::vector<LogIndex>();
+  }
   // What every member stores, as last reported by a leader. Only a hint for compaction.
   LogIndex get_replicated_index() const {
     return leader_ ? leader_->get_replicated_index() : replicated_index_;

@@ -35,6 +35,7 @@ class ReplicaHostContext : public ReplicaHostDependencies {
   const ReplicationOptions options;
   std::unique_ptr<WriteAheadLog> log;
   LogBudget log_budget{options};
+  SpillUsage spill_usage;
   ReplicationOutbox outbox;
   ReplicationCounters counters;
   uint64_t tick_count = 0;

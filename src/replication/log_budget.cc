@@ -7,6 +7,18 @@ constexpr size_t kBulkCommandBytes = size_t{64} << 10;
 
 }  // namespace
 
+void SpillUsage::operator+=(const SpillUsage& other) {
+  file_bytes += other.file_bytes;
+  entry_count += other.entry_count;
+  loaded_bytes += other.loaded_bytes;
+}
+
+void SpillUsage::operator-=(const SpillUsage& other) {
+  file_bytes -= other.file_bytes;
+  entry_count -= other.entry_count;
+  loaded_bytes -= other.loaded_bytes;
+}
+
 void LogBudget::update_usage(LogUsage& group, const LogUsage& usage) {
   for (const auto field :
        {&LogUsage::retained_bytes, &LogUsage::committed_bytes, &LogUsage::checkpointing_bytes,

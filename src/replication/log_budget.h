@@ -19,7 +19,18 @@ struct LogUsage {
   size_t proposed_bytes = 0;
 };
 
-// Keeps the logs of all groups of a node within log_memory_bytes, in steps: it drops retained
+// What LogSpill holds, of one group or of all.
+struct SpillUsage {
+  void operator+=(const SpillUsage& other);
+  void operator-=(const SpillUsage& other);
+
+  // Both include the entries that were compacted since the file was created.
+  size_t file_bytes = 0;
+  size_t entry_count = 0;
+  size_t loaded_bytes = 0;
+};
+
+// Keeps the logs of all groups of a node within log_memory_bytes, in steps: it spills retained
 // entries, checkpoints early, stops proposing, and at last stops appending. Until its checkpoint an
 // entry counts twice, because the state machine holds its effect.
 //

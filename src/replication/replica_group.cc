@@ -84,6 +84,7 @@ void ReplicaGroup::on_tick() {
   // Repeated, because the other bootstrap members may not have created the group yet.
   if (is_preferred_bootstrap_member_ && raft_.get_term() == kBootstrapTerm) raft_.start_election();
   if (driver_) driver_->on_tick();
+  if (!spill_.is_empty()) spill_.read_ahead(raft_.list_sent_indexes());
   if (host_.tick_count % host_.convert_to_ticks(host_.options.election_timeout) == 0) {
     if (is_damaged_ || is_disk_slow()) give_up_leadership();
     if (is_damaged_ && has_remote_leader()) request_snapshot();

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "replication/group_log.h"
+#include "replication/log_spill.h"
 #include "replication/state_machine_driver.h"
 
 namespace subspace {
@@ -60,7 +61,8 @@ class ReplicaGroup {
   // Whether a follower needs the retained entries after a snapshot that has begun or arrived.
   bool has_snapshot_recipient() const;
   void remove_snapshot_recipient(NodeId peer) { snapshot_recipients_.erase(peer); }
-  void drop_retained_entries();
+  // Spills or drops the retained entries that are in memory.
+  void evict_retained_entries();
 
   // See ReplicaHost::capture_state().
   void request_capture(ClusterTime time, CaptureCallback on_done);
@@ -94,6 +96,8 @@ class ReplicaGroup {
   LogIndex get_retention_index(LogIndex checkpoint_index) const;
   void update_snapshot_recipients();
   void compact_log();
+  bool try_spill_retained_entries();
+  void drop_entries_through(LogIndex index);
   void advance_capture();
   void rewrite_log_after(LogIndex index);
   bool is_disk_slow() const;
@@ -122,6 +126,9 @@ class ReplicaGroup {
   Raft raft_;
   RaftOutput output_;
   GroupLogWriter log_writer_;
+  LogSpill spill_{host_, shard_, raft_, [this] { drop_entries_through(spill_.get_last_index()); }};
+  // Entries that a member lacks were dropped, so it needs a snapshot in any case.
+  bool has_dropped_needed_entries_ = false;
   LogUsage log_usage_;  // as last reported
   size_t checkpointing_bytes_ = 0;
 

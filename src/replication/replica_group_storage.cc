@@ -84,7 +84,8 @@ bool ReplicaGroup::checkpoint_and_rewrite_log(size_t max_retained_bytes) {
   const bool can_rewrite =
       log.count_bytes(index, log.get_last_index()) <= host_.options.max_unsynced_bytes;
   const LogIndex retention_index = get_retention_index(index);
-  const bool can_retain = log.count_bytes(retention_index, index) <= max_retained_bytes;
+  const bool can_retain = retention_index >= spill_.get_last_index() &&
+                          log.count_bytes(retention_index, index) <= max_retained_bytes;
   if (can_rewrite) rewrite_log_after(can_retain ? retention_index : index);
   start_checkpoint();
   return can_rewrite;
@@ -203,19 +204,39 @@ void ReplicaGroup::compact_log() {
   LogIndex index = get_retention_index(checkpoint_index);
   const bool is_lag_brief =
       index < checkpoint_index && raft_.get_replicated_index() >= log.get_base_index() &&
-      log.get_last_time() - log.get_entry(index + 1).time < host_.options.link_failover_time;
+      log.get_last_time() - log.get_time(index + 1) < host_.options.link_failover_time;
   const size_t max_bytes = !snapshot_recipients_.empty() || is_lag_brief
                                ? host_.options.snapshot_retained_log_bytes
                                : host_.options.retained_log_bytes;
-  while (index < checkpoint_index && log.count_bytes(index, checkpoint_index) > max_bytes) {
-    index = index + 1;
-  }
-  if (index > log.get_base_index()) raft_.compact_log(index);
-  update_log_usage();
+  if (raft_.get_replicated_index() >= log.get_base_index()) has_dropped_needed_entries_ = false;
+  drop_entries_through(index);
+
+  index = spill_.get_last_index();
+  if (spill_.has_expired()) drop_entries_through(index);
+  const auto exceeds_limit = [&] { return log.count_bytes(index, checkpoint_index) > max_bytes; };
+  if (!exceeds_limit() || try_spill_retained_entries()) return;
+  while (exceeds_limit()) index = index + 1;
+  drop_entries_through(index);
 }
 
-void ReplicaGroup::drop_retained_entries() {
-  raft_.compact_log(get_checkpoint_index());
+void ReplicaGroup::evict_retained_entries() {
+  if (!try_spill_retained_entries()) drop_entries_through(get_checkpoint_index());
+}
+
+bool ReplicaGroup::try_spill_retained_entries() {
+  if (has_dropped_needed_entries_ || !spill_.can_spill_through(get_checkpoint_index()))
+    return false;
+  spill_.spill_through(get_checkpoint_index());
+  update_log_usage();
+  return true;
+}
+
+void ReplicaGroup::drop_entries_through(LogIndex index) {
+  if (index > raft_.get_log().get_base_index()) {
+    has_dropped_needed_entries_ |= index > raft_.get_replicated_index();
+    raft_.compact_log(index);
+  }
+  spill_.discard_compacted_blocks();
   update_log_usage();
 }
 
@@ -224,7 +245,7 @@ void ReplicaGroup::update_log_usage() {
   const size_t uncommitted_bytes = log.count_bytes(log.get_commit_index(), log.get_last_index());
   host_.log_budget.update_usage(
       log_usage_,
-      {.retained_bytes = log.count_bytes(log.get_base_index(), get_checkpoint_index()),
+      {.retained_bytes = log.count_bytes(spill_.get_last_index(), get_checkpoint_index()),
        .committed_bytes = log.count_bytes(get_checkpoint_index(), log.get_commit_index()),
        .checkpointing_bytes = checkpointing_bytes_,
        .uncommitted_bytes = uncommitted_bytes,
@@ -267,6 +288,7 @@ void ReplicaGroup::continue_installation(const std::shared_ptr<SnapshotInstaller
         record_.checkpoint = snapshot;
         host_.clock.raise_to(snapshot.time);
         raft_.on_snapshot_installed(snapshot);
+        spill_.discard_compacted_blocks();
         // The leader should learn the new match index before it ends the transfer.
         execute_output();
         host_.schedule_group(shard_);

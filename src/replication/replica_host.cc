@@ -315,8 +315,8 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
         return std::pair(byte_count > 0 && !candidate.has_snapshot_recipient(), byte_count);
       });
       if (group.get_log_usage().retained_bytes == 0) break;
-      SUBSPACE_COUNT_PATH("retained_log_dropped_for_budget");
-      group.drop_retained_entries();
+      SUBSPACE_COUNT_PATH("retained_log_evicted_for_budget");
+      group.evict_retained_entries();
     }
     if (!log_budget.may_need_early_checkpoint()) return;
     ReplicaGroup& group = find_highest_group(&ReplicaGroup::get_checkpointable_bytes);

@@ -56,6 +56,10 @@ struct ReplicationOptions {
   // That bound also applies while a follower lags by less than this, so that replacing a failed
   // link during a burst costs no snapshot.
   Duration link_failover_time = 1500ms;
+  // Retained entries beyond those bounds go to temporary files, of this size for all groups. After
+  // a longer absence, a snapshot is usually cheaper than the replay.
+  size_t max_spilled_log_bytes = size_t{2} << 30;
+  Duration max_spilled_log_age = 5min;
   // The entry bytes that are applied before the host yields to other events.
   size_t apply_slice_bytes = size_t{128} << 10;
 

@@ -106,7 +106,7 @@ TEST_F(MemoryBudgetTest, LogsThatWaitForAnAbsentNodeShareOneBound) {
   const std::vector<BlockingClient*> players = connect_players(66);
   cluster_->kill_node(NodeId(3));
   for (int round = 0; round < 36 && !HasFailure(); ++round) launch_crafts(players, 300'000);
-  EXPECT_GT(get_metric(kGateway, R"(rare_paths_total{path="retained_log_dropped_for_budget"})"), 0);
+  EXPECT_GT(get_metric(kGateway, R"(rare_paths_total{path="retained_log_evicted_for_budget"})"), 0);
   restart_node(NodeId(3));
   SUBSPACE_EXPECT_OK(cluster_->wait_until_ready());
 }

@@ -50,6 +50,7 @@ NodeOptions generate_node_options(SeededRandom& random) {
   replication.log.prewrite_bytes = 4 << 10;
   replication.log.max_spare_segments = choose_value(random, {0, 2, 16});
   shrink_size(replication.retained_log_bytes, 1 << 10, 0.6);
+  replication.max_spilled_log_age = choose_value<Duration>(random, {0s, 0s, 4s, 5min});
   shrink_size(replication.snapshot_chunk_bytes, 1 << 10, 0.6);
   shrink_size(replication.snapshot_bytes_per_second, 256 << 10, 0.3);
   shrink_size(replication.max_outgoing_snapshots, 1, 0.3);

@@ -164,6 +164,7 @@ TEST_P(FailingDisk, ResumedNodeIsUnreadyWhileItAwaitsASnapshot) {
   options.node.replication.snapshot_chunk_bytes = 500;
   options.node.replication.checkpoint_interval = 1s;
   options.node.replication.retained_log_bytes = 1;
+  options.node.replication.max_spilled_log_bytes = 0;
   start_cluster(options);
   cluster_->get_machine(NodeId(2)).pause_process();
   simulation_.run_for(12s);
@@ -184,6 +185,7 @@ TEST_P(FailingDisk, ResumedNodeIsUnreadyWhileItsMetadataReplicaAwaitsASnapshot) 
   options.node.replication.max_outgoing_snapshots = 1;
   options.node.replication.checkpoint_interval = 1s;
   options.node.replication.retained_log_bytes = 1;
+  options.node.replication.max_spilled_log_bytes = 0;
   cluster_ = std::make_unique<SimulatedCluster>(simulation_, options);
   SUBSPACE_ASSERT_OK(cluster_->initialize());
   SUBSPACE_ASSERT_OK(cluster_->wait_until_ready());

@@ -228,12 +228,16 @@ void end_faults(ReplicationTestCluster& cluster) {
   }
 }
 
+constexpr int kFirstSpillingSeed = 8;
+
 class RandomFaultTest : public testing::TestWithParam<int> {};
 
 TEST_P(RandomFaultTest, NoAppliedCommandIsLost) {
   const PathCounter& corruptions = path_counter<"log_corruption_detected">;
   const uint64_t initial_corruption_count = corruptions.get_count();
-  ReplicationTestCluster cluster(GetParam());
+  ReplicationOptions options = make_small_options();
+  if (GetParam() >= kFirstSpillingSeed) options.max_spilled_log_bytes = 1 << 20;
+  ReplicationTestCluster cluster(GetParam(), /*shard_count=*/3, options);
   const auto generate_random = [&] { return cluster.simulation.get_random().generate_bits(); };
   const auto choose_node = [&] { return NodeId(generate_random() % 4 + 1); };
   cluster.set_load_enabled(true);
@@ -254,7 +258,7 @@ TEST_P(RandomFaultTest, NoAppliedCommandIsLost) {
   EXPECT_EQ(corruptions.get_count(), initial_corruption_count) << "a torn write is no corruption";
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(0, 2 * kFirstSpillingSeed));
 
 }  // namespace
 }  // namespace subspace

@@ -28,6 +28,7 @@ internal::Topology make_topology() {
 
 ReplicationOptions make_small_options() {
   return {.retained_log_bytes = 4096,
+          .max_spilled_log_bytes = 0,
           .apply_slice_bytes = 4096,
           .checkpoint_interval = 500ms,
           .snapshot_chunk_bytes = 4096,
