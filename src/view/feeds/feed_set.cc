@@ -10,6 +10,8 @@ namespace subspace {
 namespace {
 
 constexpr Duration kReopenPollInterval = 2ms;
+// Replicas that leave together get one new feed, and the routes have changed by then.
+constexpr Duration kAssignmentDelay = 25ms;
 constexpr size_t kReopenedSubscriptionsPerStep = 16;
 
 }  // namespace
@@ -29,6 +31,7 @@ FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const Cl
       routes_changed_at_(loop.get_time()),
       send_timer_(loop, [this] { send_requests(); }),
       check_timer_(loop, [this] { check_feeds(); }),
+      assignment_timer_(loop, [this] { assign_shards(); }),
       reopen_timer_(
           loop, [this] { reopen_subscriptions(); }, SchedulingClass::kLanding),
       scope_(loop) {
@@ -82,9 +85,11 @@ void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
 
 void FeedSet::on_shard_lost(NodeId sender, const internal::LostShard& lost) {
   const Feed* feed = find_feed(lost.feed_id());
-  if (feed != nullptr && feed->node == sender &&
-      std::ranges::binary_search(feed->shards, ShardId(lost.shard())))
-    abandon_shard(ShardId(lost.shard()));
+  if (feed == nullptr || feed->node != sender ||
+      !std::ranges::binary_search(feed->shards, ShardId(lost.shard())))
+    return;
+  abandon_shard(ShardId(lost.shard()));
+  if (!assignment_timer_.is_running()) assignment_timer_.start(kAssignmentDelay);
 }
 
 void FeedSet::abandon_feed(const Feed& feed) {
@@ -97,6 +102,7 @@ void FeedSet::on_link_down(NodeId node) {
     if (feed.node != node) continue;
     SUBSPACE_COUNT_PATH("feed_lost_with_link");
     release_feed(feed);
+    assignment_timer_.start(kAssignmentDelay);
   }
 }
 

@@ -174,6 +174,7 @@ class FeedSet {
   MonotonicTime sent_at_;
   Timer send_timer_;
   Timer check_timer_;
+  Timer assignment_timer_;
   Timer reopen_timer_;
   TaskScope scope_;
 };
