@@ -325,6 +325,11 @@ class Coordinator {
       SUBSPACE_ASSIGN_OR_RETURN(
           result_.samples.emplace_back(),
           take_sample_at(start_time + second * 1s, fmt::format("{} s", second)));
+      if (second > 0) {
+        const std::string line =
+            format_late_waits(result_.samples[second - 1], result_.samples[second]);
+        if (!line.empty()) fmt::print("{:>4} s: {}\n", second, line);
+      }
       if (!cluster_) start_external_faults(second);
       if (second == plan_.scenario.duration_s ||
           std::ranges::count(shared_.get_segments(), second, &Segment::start_s) > 0) {

@@ -33,11 +33,13 @@ class Meter {
 
   void add_count(Counter counter, uint64_t amount = 1) {
     statistics_->counts[counter] += amount;
-    std::atomic<uint64_t>& total = get_progress().counts[counter];
-    total.store(total.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+    add_to_total(get_progress().counts[counter], amount);
   }
   void record_wait(Wait wait, Duration duration) {
     add_duration(statistics_->waits[wait], duration);
+    add_to_total(get_progress().wait_counts[wait], 1);
+    if (duration / 1us > static_cast<int64_t>(kP99LimitsMs[wait] * 1000))
+      add_to_total(get_progress().late_counts[wait], 1);
     const RunControl& control = shared_.get_control();
     const int fault_index = control.fault_index;
     if (fault_index < 0 || !is_measured_) return;
@@ -54,7 +56,10 @@ class Meter {
   void add_state_duration(BotState state, Duration duration) {
     statistics_->state_durations[state] += duration / 1us;
   }
-  void record_lag(Duration lag) { add_duration(statistics_->bot_lag, lag); }
+  void record_lag(Duration lag) {
+    add_duration(statistics_->bot_lag, lag);
+    if (lag > get_progress().max_lag.load(std::memory_order_relaxed)) get_progress().max_lag = lag;
+  }
   void record_view_size(size_t size) { statistics_->view_size.add_sample(size); }
   void record_refusal(v1::ErrorCode code) {
     ++statistics_->refusals[v1::ErrorCode_IsValid(code) ? code : v1::ERROR_CODE_UNSPECIFIED];
@@ -75,6 +80,10 @@ class Meter {
   MonotonicTime get_fault_time() const { return shared_.get_control().fault_time; }
 
  private:
+  // Only this worker writes `total`.
+  static void add_to_total(std::atomic<uint64_t>& total, uint64_t amount) {
+    total.store(total.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  }
   static void add_duration(Histogram& histogram, Duration duration) {
     histogram.add_sample(std::max<int64_t>(duration / 1us, 0));
   }

@@ -16,11 +16,16 @@ StatusOr<Sample> Sampler::take_sample() {
   Sample sample{.time = std::chrono::steady_clock::now(),
                 .bots = bot_monitor_.sample_usage(workers),
                 .steal_time_s = read_steal_time_s()};
-  for (const WorkerProgress& progress : shared_.get_progress()) {
+  for (WorkerProgress& progress : shared_.get_progress()) {
     sample.online_count += progress.online_count;
     sample.started_count += progress.started_count;
     for (const Counter counter : list_enumerators<Counter>())
       sample.counts[counter] += progress.counts[counter];
+    for (const Wait wait : list_enumerators<Wait>()) {
+      sample.wait_counts[wait] += progress.wait_counts[wait];
+      sample.late_counts[wait] += progress.late_counts[wait];
+    }
+    sample.max_bot_lag = std::max(sample.max_bot_lag, progress.max_lag.exchange({}));
   }
   if (cluster_ == nullptr) {
     sample.server = server_monitor_.sample_usage(external_nodes_);
@@ -52,6 +57,19 @@ std::string format_progress(const Sample& previous, const Sample& current) {
   return line + fmt::format(", server {:.2f} cores, {} MiB",
                             (current.server.cpu_s - previous.server.cpu_s) / elapsed_s,
                             current.server.memory_bytes >> 20);
+}
+
+std::string format_late_waits(const Sample& previous, const Sample& current) {
+  std::string line;
+  for (const Wait wait : list_enumerators<Wait>()) {
+    const uint64_t count = current.wait_counts[wait] - previous.wait_counts[wait];
+    const uint64_t late_count = current.late_counts[wait] - previous.late_counts[wait];
+    if (kP99LimitsMs[wait] == 0 || late_count * 100 <= count) continue;
+    line += fmt::format("{:.1f}% of {}, ", 100.0 * double(late_count) / double(count),
+                        kWaitNames[wait]);
+  }
+  if (line.empty()) return line;
+  return fmt::format("late: {}bots lagged up to {} ms", line, current.max_bot_lag / 1ms);
 }
 
 }  // namespace subspace::bench

@@ -34,5 +34,7 @@ class Sampler {
 
 // One line with the rates between two samples.
 std::string format_progress(const Sample& previous, const Sample& current);
+// The waits of which over 1% exceeded their limit between two samples. Empty if there is none.
+std::string format_late_waits(const Sample& previous, const Sample& current);
 
 }  // namespace subspace::bench

@@ -66,6 +66,11 @@ struct alignas(64) WorkerProgress {
   // Bots that have logged in at least once.
   std::atomic<uint64_t> started_count;
   EnumArray<Counter, std::atomic<uint64_t>> counts;
+  EnumArray<Wait, std::atomic<uint64_t>> wait_counts;
+  // Of the waits that exceeded their p99 limit.
+  EnumArray<Wait, std::atomic<uint64_t>> late_counts;
+  // The coordinator resets it with each sample.
+  std::atomic<Duration> max_lag;
 };
 
 struct FaultGaps {
