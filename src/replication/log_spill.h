@@ -11,8 +11,8 @@
 namespace subspace {
 
 // Keeps the data of one group's retained entries in a temporary file, so that a member that returns
-// needs no snapshot. The positions stay in RaftLog. The file has no name, and ends with the process.
-// See journal/decisions/log-spill.md.
+// needs no snapshot. The positions stay in RaftLog. The file has no name, and ends with the
+// process. See journal/decisions/log-spill.md.
 class LogSpill {
  public:
   // `on_failure` must compact the log through get_last_index().

@@ -69,6 +69,8 @@ class FakeRouter final : public Router {
     return hub_.lag_flags_[{shard, node}];
   }
   bool is_slow(NodeId /*node*/) const override { return false; }
+  bool is_on_local_machine(NodeId node) const override { return node == local_machine_node_; }
+  void add_to_local_machine(NodeId node) { local_machine_node_ = node; }
   std::string_view get_client_address(NodeId node) const override {
     return hub_.client_addresses_[node];
   }
@@ -88,6 +90,7 @@ class FakeRouter final : public Router {
   void post_change(ShardId shard);
 
   FakeRouterHub& hub_;
+  NodeId local_machine_node_;
   NodeId node_;
   std::list<Callback<void(ShardId)>> listeners_;  // a listener may add another
   TaskScope scope_;

@@ -13,14 +13,6 @@
 namespace subspace {
 namespace {
 
-// A shard is fed only by its replicas with the lowest penalty.
-int get_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
-                NodeId node) {
-  return 4 * int{router.is_lagging(shard, node)} +
-         2 * int{is_avoided_as_slow(router, preferences.local_node, node)} +
-         int{node == preferences.avoided_nodes[shard.value]};
-}
-
 // The gateways, in the order of their ids, take the interchangeable `nodes` round-robin. A random
 // choice would give some data node twice the mean number of feeds.
 NodeId choose_round_robin(const std::set<NodeId>& nodes, NodeId gateway) {
@@ -36,7 +28,7 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
   for (const ShardId shard : source.shards) {
     const std::span<const NodeId> nodes = router.get_serving_nodes(shard);
     if (std::ranges::count(nodes, target.node) != 0 &&
-        get_penalty(router, preferences, shard, target.node) == 0) {
+        get_feed_penalty(router, preferences, shard, target.node) == 0) {
       movable_shards[std::set(nodes.begin(), nodes.end())].push_back(shard);
     }
   }
@@ -51,6 +43,13 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
 }
 
 }  // namespace
+
+int get_feed_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
+                     NodeId node) {
+  return 4 * int{router.is_lagging(shard, node)} +
+         2 * int{is_avoided_as_slow(router, preferences.local_node, node)} +
+         int{node == preferences.avoided_nodes[shard.value]};
+}
 
 // The players of a slow gateway leave, and moving their feeds would add to its load.
 bool is_avoided_as_slow(const Router& router, NodeId gateway, NodeId node) {
@@ -89,9 +88,9 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
       const std::span<const NodeId> nodes = router.get_serving_nodes(shard);
       int min_penalty = std::numeric_limits<int>::max();
       for (const NodeId node : nodes)
-        min_penalty = std::min(min_penalty, get_penalty(router, preferences, shard, node));
+        min_penalty = std::min(min_penalty, get_feed_penalty(router, preferences, shard, node));
       for (const NodeId node : nodes) {
-        if (get_penalty(router, preferences, shard, node) == min_penalty) {
+        if (get_feed_penalty(router, preferences, shard, node) == min_penalty) {
           offers[node].push_back(shard);
         }
       }

@@ -36,5 +36,8 @@ std::vector<PlannedFeed> split_by_scene_loop(const PeerNetwork& network, size_t 
 
 // Whether `gateway` should read from other replicas than those of `node`.
 bool is_avoided_as_slow(const Router& router, NodeId gateway, NodeId node);
+// A shard is fed only by its replicas with the lowest penalty. That of a healthy replica is zero.
+int get_feed_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
+                     NodeId node);
 
 }  // namespace subspace

@@ -134,6 +134,7 @@ class FeedSet {
   void release_loading_shards();
   void release_shards_of_slow_nodes();
   void merge_feeds();
+  bool is_return_to_local_machine_due();
   void consolidate_feeds();
   // Releases `shard`, and avoids its node for a while.
   void abandon_shard(ShardId shard);
@@ -171,6 +172,9 @@ class FeedSet {
   MonotonicTime next_lag_move_;
   MonotonicTime routes_changed_at_;
   bool is_consolidated_ = false;
+  // The shards that a remote node feeds although this machine could, and when their number changed.
+  size_t returnable_shard_count_ = 0;
+  MonotonicTime returnable_changed_at_;
   MonotonicTime sent_at_;
   Timer send_timer_;
   Timer check_timer_;

@@ -31,6 +31,7 @@ static_assert(lag::kMaxFeedLag + kLagCountBeforeMove * lag::kFeedCheckInterval +
 constexpr size_t kCheapSceneCount = 64;
 constexpr Duration kCheapConsolidationDelay = 1s;
 constexpr Duration kConsolidationDelay = 15s;
+constexpr Duration kLocalReturnDelay = 2s;
 // A merge reopens every scene, so those of one node are at least this far apart.
 constexpr Milliseconds kMinMergeAge = 5s;
 
@@ -160,12 +161,32 @@ void FeedSet::merge_feeds() {
   }
 }
 
+// A restarted machine's gateways gain players at once, and each of their scenes would burden the
+// nodes that already serve all other players.
+bool FeedSet::is_return_to_local_machine_due() {
+  size_t shard_count = 0;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const auto is_local_source = [&](NodeId node) {
+      return router_.is_on_local_machine(node) &&
+             get_feed_penalty(router_, preferences_, ShardId(index), node) == 0;
+    };
+    shard_count += shards_[index].feed && !router_.is_on_local_machine(shards_[index].feed->node) &&
+                   std::ranges::any_of(router_.get_serving_nodes(ShardId(index)), is_local_source);
+  }
+  const MonotonicTime now = loop_.get_time();
+  if (std::exchange(returnable_shard_count_, shard_count) != shard_count)
+    returnable_changed_at_ = now;
+  const Duration jitter(preferences_.seed % kLocalReturnDelay.count());
+  return shard_count > 0 && now - returnable_changed_at_ >= kLocalReturnDelay + jitter;
+}
+
 void FeedSet::consolidate_feeds() {
   const bool is_cheap = observer_.get_scene_count() <= kCheapSceneCount;
   // The jitter keeps gateways from reloading at the same moment.
   const Duration jitter(preferences_.seed % kConsolidationDelay.count());
   const Duration delay = is_cheap ? kCheapConsolidationDelay : kConsolidationDelay + jitter;
-  if (loop_.get_time() - routes_changed_at_ < delay) return;
+  if (loop_.get_time() - routes_changed_at_ < delay && !is_return_to_local_machine_due()) return;
+  returnable_shard_count_ = 0;
 
   std::vector<ShardId> all_shards;
   for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);

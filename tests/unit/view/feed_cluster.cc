@@ -151,6 +151,10 @@ void FeedCluster::announce_lag(size_t index) {
     router_hub_.announce_lag(nodes_[index]->id, replica.shard, true);
 }
 
+void FeedCluster::add_to_gateway_machine(size_t index) {
+  gateway_router_.add_to_local_machine(nodes_[index]->id);
+}
+
 void FeedCluster::withdraw_leader(size_t index) {
   router_hub_.announce_replica(nodes_[index]->id, ShardId(index), Term(2), false, true);
 }

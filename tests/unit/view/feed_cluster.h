@@ -40,6 +40,7 @@ class FeedCluster {
   // A stalled node stays connected, but applies no entries.
   void set_node_stalled(size_t index, bool is_stalled);
   void announce_lag(size_t index);
+  void add_to_gateway_machine(size_t index);
   // The shard that the node leads then has no leader.
   void withdraw_leader(size_t index);
   void set_data_node_operation_cost(Duration cost);

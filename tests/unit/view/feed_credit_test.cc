@@ -260,6 +260,24 @@ TEST_F(FeedMoveTest, FeedLeavesAReplicaThatCannotAnswerQueries) {
   EXPECT_TRUE(player.wait_for_landing(600ms));
 }
 
+TEST_F(FeedMoveTest, FeedsReturnToTheGatewaysMachineWithinSeconds) {
+  add_to_gateway_machine(0);
+  set_node_reachable(0, false);
+  // With this many scenes, other feeds stay for at least 15 s.
+  std::deque<TestPlayer> players;
+  const VesselId vessel = launch_nearby({});
+  for (int index = 0; index < 80; ++index)
+    players.emplace_back(*this, get_time() + index * 1h, make_focus(vessel));
+  simulation.run_for(2s);
+  ASSERT_EQ(get_scene_statistics(0).feed_count, 0);
+  set_node_reachable(0, true);
+  simulation.run_for(5s);
+  EXPECT_EQ(get_scene_statistics(0).feed_count, 1);
+  const uint64_t opened_feed_count = views->get_statistics().opened_feed_count;
+  simulation.run_for(10s);
+  EXPECT_EQ(views->get_statistics().opened_feed_count, opened_feed_count);
+}
+
 TEST_F(FeedMoveTest, NewFeedServesOnceItsStalledShardHasMoved) {
   stalled_shard = ShardId(1);
   ScriptedGateway gateway(*this, {0, 1});
