@@ -20,6 +20,9 @@ The file is unlinked as soon as it is open, so it needs no recovery, no format v
 A replay applies every update, and a snapshot only copies their packed form. So the files are bounded by 2 GiB and 5 minutes. Once a needed entry has been dropped, nothing more
 is spilled until the member is back within the log; otherwise a node that is gone for days would double the survivors' writes.
 
+A snapshot's recipient is exempt from both the age and that rule. On real machines, a replica whose host had withheld two cores installed 34 snapshots in three minutes and
+never caught up, because the entries after each one were dropped during its transfer.
+
 ## Result
 
 One run each at full size on a 32-core machine, with an absence of 20 s:

@@ -79,14 +79,7 @@ bool LogSpill::can_spill_through(LogIndex index) const {
   const SpillUsage& total = host_.spill_usage;
   return total.file_bytes + log.count_bytes(get_last_index(), index) <=
              host_.options.max_spilled_log_bytes &&
-         total.entry_count + (index.value - get_last_index().value) <= kMaxEntryCount &&
-         !exceeds_max_age();
-}
-
-bool LogSpill::exceeds_max_age() const {
-  const RaftLog& log = raft_.get_log();
-  return log.get_last_time() - log.get_time(log.get_base_index() + 1) >=
-         host_.options.max_spilled_log_age;
+         total.entry_count + (index.value - get_last_index().value) <= kMaxEntryCount;
 }
 
 void LogSpill::spill_through(LogIndex index) {

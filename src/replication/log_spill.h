@@ -22,8 +22,7 @@ class LogSpill {
   // Every later entry is in memory. At least the log's base index.
   LogIndex get_last_index() const;
   bool is_empty() const { return last_index_ <= raft_.get_log().get_base_index(); }
-  bool has_expired() const { return !is_empty() && exceeds_max_age(); }
-  // Whether the entries through `index` fit the bounds on age, disk and memory.
+  // Whether the entries through `index` fit the bounds on disk and memory.
   bool can_spill_through(LogIndex index) const;
   // They must be checkpointed.
   void spill_through(LogIndex index);
@@ -44,7 +43,6 @@ class LogSpill {
   };
   class SpillFile;
 
-  bool exceeds_max_age() const;
   void load_block(Block& block);
   void finish_load(LogIndex last, StatusOr<std::vector<RaftEntry>> entries);
   void unload_block(Block& block);

@@ -96,6 +96,7 @@ class ReplicaGroup {
   LogIndex get_retention_index(LogIndex checkpoint_index) const;
   void update_snapshot_recipients();
   void compact_log();
+  bool is_spill_useful() const;
   bool try_spill_retained_entries();
   void drop_entries_through(LogIndex index);
   void advance_capture();

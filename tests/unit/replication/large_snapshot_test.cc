@@ -144,5 +144,14 @@ TEST(LargeSnapshotTest, RebuildEndsAlthoughTheLogBudgetDoesNotCoverAllTransfers)
   expect_rebuild_with_one_snapshot_per_shard(options);
 }
 
+TEST(LargeSnapshotTest, RebuildEndsAlthoughATransferOutlastsTheMemoryAndTheAgeLimit) {
+  ReplicationOptions options = make_small_options();
+  options.retained_log_bytes = options.snapshot_retained_log_bytes = 1;
+  options.checkpoint_interval = 100ms;
+  options.max_spilled_log_bytes = 1 << 20;
+  options.max_spilled_log_age = 1ms;
+  expect_rebuild_with_one_snapshot_per_shard(options);
+}
+
 }  // namespace
 }  // namespace subspace
