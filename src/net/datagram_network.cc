@@ -1,6 +1,8 @@
 #include "net/datagram_network.h"
 
 #include <cstring>
+#include <map>
+#include <utility>
 
 #include "net/datagram_connection.h"
 #include "net/framed_connection.h"
@@ -18,6 +20,49 @@ std::shared_ptr<UdpSocket> make_udp_socket(EpollLoop& loop, UniqueDescriptor soc
       std::bind_front(&DatagramDispatcher::dispatch_datagrams, dispatcher));
 }
 
+DatagramAddress to_datagram_address(const SocketAddress& socket_address) {
+  DatagramAddress address{};
+  std::memcpy(address.data(), &socket_address.storage, kSocketAddressWords * sizeof(uint32_t));
+  return address;
+}
+
+// The UDP sockets of a network's outgoing connections.
+class ClientSockets {
+ public:
+  ClientSockets(EpollLoop& loop, size_t connections_per_socket)
+      : loop_(loop),
+        connections_per_socket_(connections_per_socket),
+        dispatcher_(std::make_shared<DatagramDispatcher>(loop)) {}
+
+  const std::shared_ptr<DatagramDispatcher>& get_dispatcher() const { return dispatcher_; }
+
+  // The result joins the same hosts as `tcp_socket`. A `port` of zero stands for its peer's.
+  StatusOr<DatagramConnection::ClientSocket> acquire_socket(int tcp_socket, uint16_t port) {
+    SocketAddress local = get_local_address(tcp_socket);
+    SocketAddress server = get_peer_address(tcp_socket);
+    local.set_port(0);
+    if (port != 0) server.set_port(port);
+    std::weak_ptr<UdpSocket>& newest_socket = newest_sockets_[to_datagram_address(local)];
+    const bool is_full = std::cmp_greater_equal(newest_socket.use_count(), connections_per_socket_);
+    std::shared_ptr<UdpSocket> socket = is_full ? nullptr : newest_socket.lock();
+    if (socket == nullptr) {
+      const bool is_shared = connections_per_socket_ > 1;
+      SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor descriptor,
+                                open_udp_client_socket(local, is_shared ? nullptr : &server));
+      newest_socket = socket = make_udp_socket(
+          loop_, std::move(descriptor), is_shared ? UdpSocket::kMaxBatchSize : 1, dispatcher_);
+    }
+    return DatagramConnection::ClientSocket{std::move(socket), to_datagram_address(server)};
+  }
+
+ private:
+  EpollLoop& loop_;
+  const size_t connections_per_socket_;
+  const std::shared_ptr<DatagramDispatcher> dispatcher_;
+  // By local address.
+  std::map<DatagramAddress, std::weak_ptr<UdpSocket>> newest_sockets_;
+};
+
 class DatagramNetwork final : public FramedNetwork {
  public:
   DatagramNetwork(const NetworkLoops& loops, const TcpOptions& options, bool offers_datagrams)
@@ -25,7 +70,8 @@ class DatagramNetwork final : public FramedNetwork {
         loops_(loops),
         has_tls_(options.tls != nullptr),
         offers_datagrams_(offers_datagrams),
-        dispatcher_(std::make_shared<DatagramDispatcher>(*loops.front())) {}
+        client_sockets_(
+            std::make_shared<ClientSockets>(*loops.front(), options.connections_per_udp_socket)) {}
 
   StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
                                              AcceptHandler on_accept) override {
@@ -54,18 +100,11 @@ class DatagramNetwork final : public FramedNetwork {
   std::unique_ptr<Connection> connect(std::string_view address) override {
     std::unique_ptr<FramedConnection> stream = open_connection(parse_address(address));
     if (!has_tls_) return stream;
-    auto open_socket = [&loop = *loops_.front(), dispatcher = dispatcher_, &stream = *stream](
-                           uint16_t port) -> StatusOr<DatagramConnection::ClientSocket> {
-      SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor descriptor,
-                                open_udp_client_socket(stream.get_descriptor(), port));
-      DatagramConnection::ClientSocket socket{};
-      const SocketAddress server = get_peer_address(descriptor.get());
-      std::memcpy(socket.server_address.data(), &server.storage,
-                  kSocketAddressWords * sizeof(uint32_t));
-      socket.sender = make_udp_socket(loop, std::move(descriptor), 1, dispatcher);
-      return socket;
+    auto open_socket = [sockets = client_sockets_, &stream = *stream](uint16_t port) {
+      return sockets->acquire_socket(stream.get_descriptor(), port);
     };
-    auto connection = std::make_unique<DatagramConnection>(std::move(stream), dispatcher_);
+    auto connection =
+        std::make_unique<DatagramConnection>(std::move(stream), client_sockets_->get_dispatcher());
     connection->start_as_client(std::move(open_socket));
     return connection;
   }
@@ -74,8 +113,7 @@ class DatagramNetwork final : public FramedNetwork {
   const NetworkLoops loops_;
   const bool has_tls_;
   const bool offers_datagrams_;
-  // Of outgoing connections.
-  const std::shared_ptr<DatagramDispatcher> dispatcher_;
+  const std::shared_ptr<ClientSockets> client_sockets_;
 };
 
 }  // namespace

@@ -28,10 +28,9 @@ void set_option(const UniqueDescriptor& socket, int level, int option, int value
   setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
 
-SocketAddress get_local_address(int socket) {
-  SocketAddress address;
-  getsockname(socket, address.get_pointer(), &address.size);
-  return address;
+void enlarge_buffers(const UniqueDescriptor& socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
 }
 
 // In network byte order.
@@ -74,6 +73,8 @@ Status bind_source_host(const UniqueDescriptor& socket, const std::string& host)
 }
 
 }  // namespace
+
+void SocketAddress::set_port(uint16_t port) { get_port_field(*this) = htons(port); }
 
 Status make_socket_error(std::string_view operation, int error_number) {
   return absl::UnavailableError(
@@ -148,8 +149,7 @@ StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& a
     SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket,
                               open_udp_socket(local, operation, /*shares_port=*/!sockets.empty()));
     if (socket_count > 1) set_option(socket, SOL_SOCKET, SO_REUSEPORT);
-    set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
-    set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
+    enlarge_buffers(socket);
     const int family = find_wildcard_family(socket.get());
     if (family == AF_INET) set_option(socket, IPPROTO_IP, IP_PKTINFO);
     if (family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO);
@@ -166,13 +166,12 @@ StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& a
   return sockets;
 }
 
-StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port) {
-  SocketAddress local = get_local_address(tcp_socket);
-  SocketAddress server = get_peer_address(tcp_socket);
-  get_port_field(local) = 0;
-  if (port != 0) get_port_field(server) = htons(port);
+StatusOr<UniqueDescriptor> open_udp_client_socket(const SocketAddress& local,
+                                                  const SocketAddress* server) {
   SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_udp_socket(local, "bind"));
-  if (connect(socket.get(), server.get_pointer(), server.size) != 0) {
+  if (server == nullptr) {
+    enlarge_buffers(socket);
+  } else if (connect(socket.get(), server->get_pointer(), server->size) != 0) {
     return make_socket_error("connect", errno);
   }
   return socket;
@@ -217,6 +216,12 @@ int find_wildcard_family(int socket) {
 uint16_t get_local_port(int socket) {
   SocketAddress address = get_local_address(socket);
   return ntohs(get_port_field(address));
+}
+
+SocketAddress get_local_address(int socket) {
+  SocketAddress address;
+  getsockname(socket, address.get_pointer(), &address.size);
+  return address;
 }
 
 SocketAddress get_peer_address(int socket) {

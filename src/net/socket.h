@@ -15,6 +15,7 @@ namespace subspace {
 struct SocketAddress {
   const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
   sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+  void set_port(uint16_t port);
 
   sockaddr_storage storage{};
   socklen_t size = sizeof(storage);
@@ -35,18 +36,20 @@ StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
 // outgoing connection nor another reservation can.
 StatusOr<UniqueDescriptor> reserve_port(const Address& address);
 
-// Both return non-blocking UDP sockets. A client's joins the same hosts as `tcp_socket`, and has
-// the same destination port unless `port` is not zero.
+// Both return non-blocking UDP sockets.
 // A server's sockets share the port: the first byte of a datagram is the index of its socket.
 StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& address,
                                                                 size_t socket_count);
-StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port);
+// A client's is connected to `server`, unless that is null.
+StatusOr<UniqueDescriptor> open_udp_client_socket(const SocketAddress& local,
+                                                  const SocketAddress* server);
 
 // Call it once the socket from start_connect() is writable.
 Status get_connect_status(int socket);
 // AF_INET or AF_INET6 if the socket is bound to that family's wildcard address, or else AF_UNSPEC.
 int find_wildcard_family(int socket);
 uint16_t get_local_port(int socket);
+SocketAddress get_local_address(int socket);
 SocketAddress get_peer_address(int socket);
 // Whether the peer has stopped sending, even if some of its bytes are unread.
 bool has_peer_closed(int socket);

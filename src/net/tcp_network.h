@@ -30,6 +30,9 @@ struct TcpOptions {
   Duration linger_timeout = kLingerTimeout;
   // The size of one read, which a paused connection may have to hold.
   size_t max_receive_bytes = size_t{256} << 10;
+  // Of make_datagram_network(): this many outgoing connections may share a UDP socket, and so a
+  // source port. A process with thousands of them then sends and receives in batches.
+  size_t connections_per_udp_socket = 1;
 };
 
 // Frames over TCP, each preceded by its length as 4 big-endian bytes. A listener reports a

@@ -96,7 +96,7 @@ class Coordinator {
     end_stage("import");
     lend_bot_cpus(false);
     SUBSPACE_RETURN_IF_ERROR(synchronize_clocks("run-clock"));
-    const WorkerInput input{plan_, ids, access, shared_, record_};
+    const WorkerInput input{plan_, ids, access, shared_, record_, options_.bots_per_udp_socket};
     sampler_.emplace(cluster_.get(), external_nodes, workers_, shared_);
     fmt::print("Starting {} bots in {} workers{}\n", result_.player_count,
                shared_.get_worker_count(), describe_cpus(options_.bot_cpus));

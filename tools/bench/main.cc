@@ -66,6 +66,10 @@ void add_workload_options(CLI::App& command, RunOptions& options) {
   command.add_flag("--dry-run", options.is_dry_run, "Validate the files, print the load, and exit");
   command.add_flag("--verify-tls", options.verifies_tls,
                    "Make bots verify certificates on loopback addresses too");
+  command
+      .add_option("--bots-per-udp-socket", options.bots_per_udp_socket,
+                  "Bots of one worker that share a UDP socket")
+      ->check(CLI::Range(1, 10'000));
   command.add_option("--workers", options.worker_count, "Bot processes")
       ->check(CLI::Range(1, 1000));
   add_cpu_option(command, "--bot-cpus", options.bot_cpus, "CPUs for the bots, such as 16-31");

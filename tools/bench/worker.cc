@@ -79,7 +79,8 @@ class Worker {
     const Plan& plan = input_.plan;
     SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_bot_tls_context());
     const TcpOptions options{.tls = std::move(tls),
-                             .source_host = select_source_host(input_.access, index_)};
+                             .source_host = select_source_host(input_.access, index_),
+                             .connections_per_udp_socket = input_.bots_per_udp_socket};
     datagram_network_ = make_datagram_network(loop_, options);
     tcp_network_ = make_tcp_network(loop_, options);
     const size_t worker_count = input_.shared.get_worker_count();

@@ -13,6 +13,7 @@ struct WorkerInput {
   const ClusterAccess& access;
   const SharedState& shared;
   RecordOptions record;
+  size_t bots_per_udp_socket = 1;
 };
 
 // Runs one worker's share of the local bots, on one event loop, until the

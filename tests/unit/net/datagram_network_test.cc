@@ -1,5 +1,8 @@
 #include "net/datagram_network.h"
 
+#include <deque>
+#include <filesystem>
+
 #include "net/udp_socket.h"
 #include "transport_fixture.h"
 
@@ -54,6 +57,36 @@ TEST_F(DatagramNetworkTest, WildcardListenerAnswersFromTheAddressThatTheClientUs
   Endpoint client(make_datagram_network(loop_, options)
                       ->connect(format_address({"127.0.0.2", parse_address(address)->port})));
   EXPECT_TRUE(wait_for_udp(client, wait_for_accept()));
+}
+
+TEST_F(DatagramNetworkTest, ConnectionsToSeveralServersShareSockets) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  TcpOptions options = options_;
+  options.connections_per_udp_socket = 2;
+  const std::unique_ptr<Network> network = make_datagram_network(loop_, options);
+  std::deque<Endpoint> servers;
+  std::vector<std::unique_ptr<Listener>> listeners;
+  for (int index = 0; index < 3; ++index) {
+    const auto on_accept = [&](std::unique_ptr<Connection> connection) {
+      servers.emplace_back(std::move(connection));
+    };
+    listeners.push_back(
+        make_datagram_network(loop_, options_)->listen("127.0.0.1:0", on_accept).value());
+  }
+  const ptrdiff_t initial_count = count_descriptors();
+  std::deque<Endpoint> clients;
+  for (const auto& listener : listeners) {
+    clients.emplace_back(network->connect(listener->get_address()));
+    ASSERT_TRUE(run_until([&] { return servers.size() == clients.size(); }));
+    EXPECT_TRUE(wait_for_udp(clients.back(), servers.back()));
+  }
+  // Both ends of three streams, and two UDP sockets.
+  EXPECT_EQ(count_descriptors() - initial_count, 8);
+
+  clients[0].connection.reset();
+  EXPECT_TRUE(wait_for_udp(clients[1], servers[1]));
 }
 
 TEST_F(DatagramNetworkTest, ServesClientsThatKnowOnlyTcp) {
