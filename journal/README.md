@@ -14,6 +14,7 @@
 | [background-scheduling](decisions/background-scheduling.md) | What takes an event loop's CPU |
 | [backup](decisions/backup.md) | Backups |
 | [bot-handshakes](decisions/bot-handshakes.md) | The bots' TLS handshakes |
+| [bot-sockets](decisions/bot-sockets.md) | Cheaper bots, and shared UDP sockets |
 | [bots-on-many-machines](decisions/bots-on-many-machines.md) | Bots on many machines |
 | [buffer-admission](decisions/buffer-admission.md) | One controller for the gateway's buffers |
 | [checker](decisions/checker.md) | An independent record checker |

@@ -287,12 +287,15 @@ void DatagramConnection::on_deadline(MonotonicTime now) {
 void DatagramConnection::prefetch_receive_state(size_t datagram_size, int level) const {
   const bool has_frame = datagram_size > DatagramPath::kMaxOverheadBytes && handler_ != nullptr;
   if (level > 0) {
+    // A client reads this count with every frame. Here the loads of a batch overlap.
+    if (level == 1 && is_client_) stream_->get_received_bytes();
     if (has_frame && !is_closed_) handler_->prefetch_input_state(level - 1);
     return;
   }
   prefetch_deadlines_and_path();
   prefetch_bytes(unacknowledged_frames_.data(),
                  std::min(unacknowledged_frames_.size(), kPrefetchedFrameBytes));
+  if (is_client_) __builtin_prefetch(stream_.get());
   if (has_frame) prefetch_bytes(handler_, kPrefetchedHandlerBytes);
 }
 

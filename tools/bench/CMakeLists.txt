@@ -4,8 +4,7 @@ target_include_directories(subspace_bench PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 
 add_executable(subspace-bench main.cc)
 if(NOT SUBSPACE_SANITIZERS)
-  target_link_libraries(subspace-bench PRIVATE mimalloc)
-  target_compile_definitions(subspace-bench PRIVATE SUBSPACE_USES_MIMALLOC)
+  target_link_libraries(subspace-bench PRIVATE PkgConfig::jemalloc)
 endif()
 target_link_libraries(subspace-bench PRIVATE subspace_bench CLI11::CLI11)
 

@@ -10,14 +10,10 @@ namespace {
 
 constexpr uint64_t kUdpAndIpHeaderBytes = 28;
 
-Traffic read_received_traffic(const Connection& connection) {
-  if (const auto* stream = dynamic_cast<const FramedConnection*>(&connection)) {
-    return read_received_tcp_traffic(stream->get_descriptor());
-  }
-  const auto& datagrams = dynamic_cast<const DatagramConnection&>(connection);
-  const uint64_t count = datagrams.get_received_datagram_count();
-  return read_received_traffic(datagrams.get_stream()) +
-         Traffic{datagrams.get_received_datagram_bytes() + count * kUdpAndIpHeaderBytes, count};
+const FramedConnection& get_stream(const Connection& connection) {
+  const auto* datagrams = dynamic_cast<const DatagramConnection*>(&connection);
+  return dynamic_cast<const FramedConnection&>(datagrams != nullptr ? datagrams->get_stream()
+                                                                    : connection);
 }
 
 }  // namespace
@@ -26,7 +22,10 @@ class BotNetwork::MeteredConnection final : public Connection {
  public:
   MeteredConnection(std::unique_ptr<Connection> connection, BotNetwork& network,
                     std::string_view address)
-      : transport_(*connection), connection_(std::move(connection)), network_(network) {
+      : stream_(get_stream(*connection)),
+        datagrams_(dynamic_cast<const DatagramConnection*>(connection.get())),
+        connection_(std::move(connection)),
+        network_(network) {
     if (network_.impairment_.is_active()) {
       connection_ = impair_connection(std::move(connection_), network_.impairment_,
                                       parse_address(address).value_or(Address()).port);
@@ -34,18 +33,19 @@ class BotNetwork::MeteredConnection final : public Connection {
     network_.connections_.insert(this);
   }
   ~MeteredConnection() override {
+    sample_stream_traffic();
     sample_traffic();
     network_.connections_.erase(this);
   }
 
+  // Segments that only acknowledge are counted with the stream's next bytes, or at its end.
   void sample_traffic() {
-    const Traffic total = read_received_traffic(transport_);
-    // The counters of a closed socket are gone.
-    if (total.packet_count <= sampled_.packet_count || total.bytes <= sampled_.bytes) return;
-    network_.meter_.add_count(Counter::kReceivedPackets,
-                              total.packet_count - sampled_.packet_count);
-    network_.meter_.add_count(Counter::kReceivedIpBytes, total.bytes - sampled_.bytes);
-    sampled_ = total;
+    const uint64_t stream_bytes = stream_.get_received_bytes();
+    if (std::exchange(sampled_stream_bytes_, stream_bytes) != stream_bytes) sample_stream_traffic();
+    if (datagrams_ == nullptr) return;
+    const uint64_t count = datagrams_->get_received_datagram_count();
+    add_traffic({datagrams_->get_received_datagram_bytes() + count * kUdpAndIpHeaderBytes, count},
+                datagram_traffic_);
   }
 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override {
@@ -58,10 +58,26 @@ class BotNetwork::MeteredConnection final : public Connection {
   void set_reading_paused(bool is_paused) override { connection_->set_reading_paused(is_paused); }
 
  private:
-  const Connection& transport_;
+  void sample_stream_traffic() {
+    add_traffic(read_received_tcp_traffic(stream_.get_descriptor()), stream_traffic_);
+  }
+
+  void add_traffic(const Traffic& total, Traffic& sampled) {
+    // The counters of a closed socket are gone.
+    if (total.packet_count <= sampled.packet_count || total.bytes <= sampled.bytes) return;
+    network_.meter_.add_count(Counter::kReceivedPackets, total.packet_count - sampled.packet_count);
+    network_.meter_.add_count(Counter::kReceivedIpBytes, total.bytes - sampled.bytes);
+    sampled = total;
+  }
+
+  const FramedConnection& stream_;
+  // Null if the bot uses only TCP.
+  const DatagramConnection* const datagrams_;
   std::unique_ptr<Connection> connection_;
   BotNetwork& network_;
-  Traffic sampled_;
+  uint64_t sampled_stream_bytes_ = 0;
+  Traffic stream_traffic_;
+  Traffic datagram_traffic_;
 };
 
 void BotNetwork::sample_traffic() {

@@ -7,12 +7,12 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#ifdef SUBSPACE_USES_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 #include "bench/coordinator.h"
 #include "bench/part_report.h"
+
+// jemalloc's options. Every frame is for another bot, so with 4 KiB pages most accesses miss the
+// TLB.
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto";
 
 namespace subspace::bench {
 namespace {
@@ -167,12 +167,6 @@ Status print_digest(const std::string& report_file) {
 
 int main(int argument_count, char** arguments) {
   namespace bench = subspace::bench;
-#ifdef SUBSPACE_USES_MIMALLOC
-  // Every frame is for another bot, so with 4 KiB pages most accesses miss the TLB. A thread's
-  // first segment gets huge pages only if it is committed at once.
-  mi_option_enable(mi_option_large_os_pages);
-  mi_option_set(mi_option_eager_commit_delay, 0);
-#endif
   bench::RunOptions options;
   CLI::App program("Load generator for a subspace cluster", "subspace-bench");
   CLI::App& command =

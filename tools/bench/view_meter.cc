@@ -77,6 +77,7 @@ void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& 
 
   meter_.add_count(Counter::kDeliveries, update.versions_size());
   for (const auto& version : update.versions()) vessels_.prefetch(VesselId(version.vessel_id()));
+  for (const uint64_t id : update.left_vessel_ids()) vessels_.prefetch(VesselId(id));
   RelativeLocator locator(viewer);
   for (const auto& version : update.versions()) measure_version(version, viewer, locator);
   if (update.is_landing()) {

@@ -16,6 +16,7 @@ constexpr size_t kDecodingBatchSize = 16;
 }  // namespace
 
 Status DifferenceDecoder::decode_update(v1::ViewUpdate& update, DecodingBuffer& buffer) {
+  prefetch_bases(update);
   for (v1::VesselVersion& version : *update.mutable_versions()) {
     if (!version.difference().empty()) {
       SUBSPACE_RETURN_IF_ERROR(decode_embedded_difference(version));
@@ -29,6 +30,23 @@ Status DifferenceDecoder::decode_update(v1::ViewUpdate& update, DecodingBuffer& 
   while (departures_.size() > (update.has_cut_distance_m() ? kRetainedDepartureCount : 0))
     drop_oldest_departure();
   return absl::OkStatus();
+}
+
+// Those of whole versions and departures, which a crowd has in nearly every frame.
+void DifferenceDecoder::prefetch_bases(const v1::ViewUpdate& update) const {
+  boost::container::static_vector<VesselId, 2 * kDecodingBatchSize> vessels;
+  const auto add_vessel = [&](VesselId vessel) {
+    if (vessels.size() < vessels.capacity()) bases_.prefetch(vessels.emplace_back(vessel));
+  };
+  for (const v1::VesselVersion& version : update.versions())
+    add_vessel(VesselId(version.vessel_id()));
+  for (int index = 0; index < update.left_vessel_ids_size(); ++index) {
+    add_vessel(VesselId(update.left_vessel_ids(index)));
+    if (std::cmp_less(index, departures_.size())) add_vessel(departures_[index]);
+  }
+  for (const VesselId vessel : vessels) {
+    if (const auto* base = bases_.find(vessel)) prefetch_object(base->get());
+  }
 }
 
 // A version that came as a difference may have no attributes, so its base cannot be rebuilt.

@@ -36,6 +36,7 @@ class DifferenceDecoder {
     std::optional<uint64_t> departure_index;
   };
 
+  void prefetch_bases(const v1::ViewUpdate& update) const;
   Status decode_differences(v1::ViewUpdate& update, DecodingBuffer& buffer);
   Status decode_version(const VersionDifference& difference, v1::VesselVersion& version);
   Status decode_embedded_difference(v1::VesselVersion& version);

@@ -77,10 +77,17 @@ bool NodeConnection::confirm_silence(Duration timeout, Duration lateness) {
   return false;
 }
 
-void NodeConnection::on_frame(std::string_view bytes) {
-  // With many clients in a process, these two arrive while the frame is parsed.
+void NodeConnection::prefetch_input_state(int level) const {
+  if (level > 0) return;
+  prefetch_object(this);
+  __builtin_prefetch(transport_.get());
   __builtin_prefetch(observer_);
   __builtin_prefetch(&owner_);
+}
+
+void NodeConnection::on_frame(std::string_view bytes) {
+  // With many clients in a process, its lines arrive while the frame is parsed.
+  prefetch_input_state(0);
   record_progress();
   // Only the Login has been sent so far.
   if (!handshake_time_) handshake_time_ = receive_time_ - send_time_;

@@ -52,6 +52,7 @@ class NodeConnection final : private ConnectionHandler {
 
  private:
   void on_frame(std::string_view bytes) override;
+  void prefetch_input_state(int level) const override;
   void on_stall() override { owner_.on_stall(); }
   void on_close(const Status& reason) override;
   void record_progress();
