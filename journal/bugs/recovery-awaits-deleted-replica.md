@@ -33,8 +33,4 @@ even become a voter again, and so delete its copy of an entry that only one othe
 
 `SuspensionAfterConvergenceDoesNotAddTheDepartingNodeAgain` fails without the fix, and seed 25 passes at 1903b0d5 with it.
 
-## What remains
-
-A leader changes members by its own copy of the topology. One that had missed a whole move would also add the departed node, until it
-had stored the newer topology, which peers send on every new link. No run has shown that deadlock. A topology version in each Raft
-configuration would rule it out.
+A leader with a stale topology could add the departed node too. The [fix of that](stale-leader-adds-departed-node.md) has replaced this one.

@@ -141,6 +141,7 @@ class MovePlanner {
 
   void start_move(internal::Placement& placement, Move move) {
     --capacities_[move.arriving_node];
+    placement.set_version(placement.version() + 1);
     erase_node(*placement.mutable_departing_nodes(), move.arriving_node);
     placement.add_arriving_nodes(move.arriving_node);
     if (move.departing_node == 0) return placement.add_nodes(move.arriving_node);

@@ -102,9 +102,9 @@ std::vector<NodeId> ReplicaReconciler::choose_voters(ShardId group) const {
   std::vector<NodeId> voters = list_voters(placement);
   if (placement.departing_nodes().empty()) return voters;
   const GroupStatus status = *replicas_.get_group_status(group);
-  // A suspension must not recall a node whose move has converged, and which may delete its replica.
-  auto missing_count = std::ssize(voters) - std::ssize(status.voters) -
-                       std::ranges::count(voters, status.suspended_node);
+  // Once the move has converged, the departing nodes may delete their replicas at any time.
+  if (status.placement_version >= placement.version()) return voters;
+  auto missing_count = std::ssize(voters) - std::ssize(status.voters);
   for (const uint32_t id : placement.departing_nodes()) {
     if (peers_.is_link_up(NodeId(id)) && missing_count-- > 0) voters.emplace_back(id);
   }
@@ -115,7 +115,8 @@ void ReplicaReconciler::reconfigure_groups() {
   converged_groups_.clear();
   for (const ShardId group : replicas_.list_groups()) {
     if (group.value < topology_.placements_size() &&
-        replicas_.reconfigure_group(group, choose_voters(group))) {
+        replicas_.reconfigure_group(group, choose_voters(group),
+                                    topology_.placements(group.value).version())) {
       converged_groups_.insert(group);
     }
   }

@@ -8,9 +8,11 @@ namespace subspace {
 namespace {
 
 // Version 1 of a configuration continues with its number of voters, which is lower than this.
-// Version 2 is written only for a joint configuration, and version 3 for a suspension.
+// Version 2 is written only for a joint configuration, version 3 for a suspension, and version 4
+// once the group has moved.
 constexpr char kConfigurationVersion2Tag = 0x42;
 constexpr char kConfigurationVersion3Tag = 0x43;
+constexpr char kConfigurationVersion4Tag = 0x44;
 static_assert(kConfigurationVersion2Tag > kMaxRaftMembers);
 
 void encode_nodes(const std::vector<NodeId>& nodes, std::string& output) {
@@ -69,6 +71,10 @@ LogPosition decode_log_position(ByteReader& reader) {
 
 void encode_configuration(const RaftConfiguration& configuration, std::string& output) {
   append_varint(output, configuration.index.value);
+  if (configuration.placement_version != 0) {
+    output.push_back(kConfigurationVersion4Tag);
+    append_varint(output, configuration.placement_version);
+  }
   if (configuration.suspended_node != NodeId()) {
     output.push_back(kConfigurationVersion3Tag);
     append_varint(output, configuration.suspended_node.value);
@@ -84,6 +90,10 @@ void encode_configuration(const RaftConfiguration& configuration, std::string& o
 
 std::optional<RaftConfiguration> decode_configuration(ByteReader& reader) {
   RaftConfiguration result{.index = LogIndex(reader.read_varint())};
+  if (reader.get_remainder().starts_with(kConfigurationVersion4Tag)) {
+    reader.read_varint();
+    result.placement_version = reader.read_varint();
+  }
   if (reader.get_remainder().starts_with(kConfigurationVersion3Tag)) {
     reader.read_varint();
     const uint64_t id = reader.read_varint();

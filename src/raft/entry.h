@@ -62,6 +62,9 @@ struct RaftConfiguration {
   // `is_suspension_ending`, which must be committed before the node is promoted again.
   NodeId suspended_node;
   bool is_suspension_ending = false;
+  // The highest version of Raft::reconfigure() whose voters the group has reached. The nodes of
+  // earlier versions may have deleted their replicas.
+  uint64_t placement_version = 0;
 };
 
 // The values are part of the wire and disk formats.

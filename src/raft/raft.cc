@@ -253,12 +253,20 @@ void Raft::suspend_voter(NodeId node, ClusterTime now) {
   }
 }
 
-bool Raft::reconfigure(std::span<const NodeId> voters, ClusterTime now) {
+bool Raft::reconfigure(std::span<const NodeId> voters, uint64_t placement_version,
+                       ClusterTime now) {
   const RaftConfiguration& current = log_.get_configuration();
-  if (voters.empty() || !can_reconfigure()) return false;
-  if (current.learners.empty() && std::ranges::is_permutation(current.voters, voters)) return true;
+  if (voters.empty() || !can_reconfigure() || placement_version < current.placement_version)
+    return false;
+  const bool has_reached_voters =
+      current.learners.empty() && std::ranges::is_permutation(current.voters, voters);
+  if (has_reached_voters && placement_version == current.placement_version) return true;
   now_ = now;
-  if (auto next = plan_membership_change(current, voters, local_node_, *leader_)) {
+  if (has_reached_voters) {
+    RaftConfiguration next = current;
+    next.placement_version = placement_version;
+    append_configuration(std::move(next));
+  } else if (auto next = plan_membership_change(current, voters, local_node_, *leader_)) {
     append_configuration(*std::move(next));
     leader_->on_configuration_changed();
   } else if (std::ranges::count(voters, local_node_) == 0) {

@@ -75,7 +75,8 @@ class Raft {
   // On the leader, takes the next step that is possible now toward exactly `voters` and no
   // learners: adds a learner, promotes it once it has caught up, demotes and then removes other
   // members, or transfers leadership. Call it periodically; true once the target is committed.
-  bool reconfigure(std::span<const NodeId> voters, ClusterTime now);
+  // It changes nothing if the group has reached a higher `placement_version`.
+  bool reconfigure(std::span<const NodeId> voters, uint64_t placement_version, ClusterTime now);
   // On the leader, demotes the absent `node` if that is possible now, so that the other voters can
   // restart without it. It then joins no quorum until reconfigure() has seen it answer.
   void suspend_voter(NodeId node, ClusterTime now);

@@ -120,7 +120,10 @@ void Raft::finish_recovery_if_caught_up() {
   if (!depends_on_voter(std::exchange(lost_voter_, NodeId()))) return;
   SUBSPACE_COUNT_PATH("raft_lost_voter_replaced");
   set_term_and_vote(Term(term_.value + 1), local_node_);
-  append_configuration({.voters = {local_node_}, .learners = log_.get_configuration().learners});
+  const RaftConfiguration& current = log_.get_configuration();
+  append_configuration({.voters = {local_node_},
+                        .learners = current.learners,
+                        .placement_version = current.placement_version});
   campaign(VoteKind::kElection);
 }
 

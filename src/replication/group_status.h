@@ -48,8 +48,8 @@ struct GroupStatus {
   std::optional<NodeId> leader;
   std::vector<NodeId> voters;
   std::vector<NodeId> learners;
-  // The learner that was a voter until its absence; zero if there is none.
-  NodeId suspended_node;
+  // See RaftConfiguration::placement_version.
+  uint64_t placement_version = 0;
   // `voters` and `learners` come from an entry that is not known to be committed.
   bool is_membership_change_pending = false;
   LogIndex last_index;

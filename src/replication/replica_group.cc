@@ -218,11 +218,11 @@ void ReplicaGroup::set_member_hint(std::vector<NodeId> nodes) {
   raft_.set_member_hint(std::move(nodes));
 }
 
-bool ReplicaGroup::reconfigure(std::span<const NodeId> voters) {
+bool ReplicaGroup::reconfigure(std::span<const NodeId> voters, uint64_t placement_version) {
   // A leader that departs starts a transfer. Any other must keep its entries within the rounds.
   const bool is_departing = std::ranges::count(voters, host_.network.get_local_node()) == 0;
   if (driver_ && is_departing) driver_->propose_entry();
-  if (raft_.reconfigure(voters, host_.clock.get_time())) return true;
+  if (raft_.reconfigure(voters, placement_version, host_.clock.get_time())) return true;
   if (is_leader()) host_.schedule_group(shard_);
   return false;
 }
@@ -269,7 +269,7 @@ GroupStatus ReplicaGroup::get_status() const {
                      .term = raft_.get_term(),
                      .voters = configuration.voters,
                      .learners = configuration.learners,
-                     .suspended_node = configuration.suspended_node,
+                     .placement_version = configuration.placement_version,
                      .is_membership_change_pending = configuration.index > log.get_commit_index(),
                      .last_index = log.get_last_index(),
                      .commit_index = log.get_commit_index(),

@@ -75,7 +75,7 @@ class ReplicaGroup {
   void mark_damaged(const Status& cause);
 
   void set_member_hint(std::vector<NodeId> nodes);
-  bool reconfigure(std::span<const NodeId> voters);
+  bool reconfigure(std::span<const NodeId> voters, uint64_t placement_version);
   // See Raft::suspend_voter().
   void suspend_voters(absl::FunctionRef<bool(NodeId)> is_absent);
   Status transfer_leadership(NodeId node);

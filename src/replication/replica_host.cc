@@ -129,9 +129,10 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   Duration get_log_sync_age() const override { return log->get_sync_age(); }
   size_t get_log_memory_bytes() const override { return log_budget.get_used_bytes(); }
 
-  bool reconfigure_group(ShardId shard, std::span<const NodeId> voters) override {
+  bool reconfigure_group(ShardId shard, std::span<const NodeId> voters,
+                         uint64_t placement_version) override {
     ReplicaGroup* group = find_group(shard);
-    return group && group->reconfigure(voters);
+    return group && group->reconfigure(voters, placement_version);
   }
 
   Status transfer_leadership(ShardId shard, NodeId node) override {

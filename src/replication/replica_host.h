@@ -74,7 +74,9 @@ class ReplicaHost {
   // On the leader, takes the next step toward exactly `voters` and no learners: adds a learner,
   // promotes it once it has caught up, removes another member or transfers leadership. Call it
   // periodically. Returns true, on the leader only, once that membership is committed.
-  virtual bool reconfigure_group(ShardId shard, std::span<const NodeId> voters) = 0;
+  // It changes nothing if the group has reached a higher `placement_version`.
+  virtual bool reconfigure_group(ShardId shard, std::span<const NodeId> voters,
+                                 uint64_t placement_version) = 0;
   // OK means that the transfer has started, or that `node` is this leader.
   virtual Status transfer_leadership(ShardId shard, NodeId node) = 0;
 

@@ -75,7 +75,7 @@ TEST_P(InterruptedMove, SuspensionAfterConvergenceDoesNotAddTheDepartingNodeAgai
   const auto has_converged = [&](ShardId group) {
     const GroupStatus status = *replicas.get_group_status(group);
     return status.voters == std::vector{NodeId(1), NodeId(2), arriving_node} &&
-           status.learners.empty() && !status.is_membership_change_pending;
+           status.placement_version == 1 && !status.is_membership_change_pending;
   };
   ASSERT_TRUE(simulation.run_until(
       [&] { return std::ranges::all_of(replicas.list_groups(), has_converged); }, 60s));
@@ -98,6 +98,46 @@ TEST_P(InterruptedMove, SuspensionAfterConvergenceDoesNotAddTheDepartingNodeAgai
             .empty();
       },
       60s));
+}
+
+TEST_P(InterruptedMove, LeaderWithStaleTopologyDoesNotAddTheDepartedNode) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(GetParam());
+  SimulatedCluster cluster(simulation, {.data_node_count = 4});
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  simulation.run_for(5s);
+  const internal::Topology topology = cluster.make_topology().value();
+  const auto holds_group = [&](NodeId node, int group) {
+    return std::ranges::count(topology.placements(group).nodes(), node.value) != 0;
+  };
+  // Only a node without a metadata replica depends on its peers' announcements.
+  const int metadata_group = topology.placements_size() - 1;
+  NodeId stale_node(1);
+  while (holds_group(stale_node, metadata_group)) ++stale_node.value;
+  int group = 0;
+  while (!holds_group(stale_node, group) || topology.placements(group).nodes(0) == stale_node.value)
+    ++group;
+  const NodeId departed_node(topology.placements(group).nodes(0));
+  const auto get_replicas = [&](NodeId node) -> ReplicaHost& {
+    return *cluster.find_node(node)->find_data_services()->replicas;
+  };
+  const auto get_group_status = [&] {
+    return *get_replicas(stale_node).get_group_status(ShardId(group));
+  };
+
+  cluster.find_node(stale_node)->get_context().mesh.set_handler(Service::kTopology, nullptr);
+  SUBSPACE_ASSERT_OK(cluster.drain_nodes({departed_node}));
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return !get_replicas(departed_node).get_group_status(ShardId(group)); }, 60s));
+  const std::vector<NodeId> voters = get_group_status().voters;
+  SUBSPACE_ASSERT_OK(
+      get_replicas(*get_group_status().leader).transfer_leadership(ShardId(group), stale_node));
+  ASSERT_TRUE(simulation.run_until([&] { return get_group_status().leader == stale_node; }, 1s));
+
+  EXPECT_FALSE(simulation.run_until(
+      [&] { return get_group_status().voters != voters || !get_group_status().learners.empty(); },
+      3s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedMove, testing::Range<uint64_t>(1, 4));

@@ -30,6 +30,7 @@ std::vector<std::string> encode_samples() {
   RaftConfiguration joint = configuration;
   joint.swapped_voters = joint.voters;
   joint.suspended_node = NodeId(7);
+  joint.placement_version = 300;
   joint.is_suspension_ending = true;
   return {
       encode_body(

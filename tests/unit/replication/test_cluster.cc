@@ -114,7 +114,7 @@ void ReplicationTestCluster::follow_placements(NodeId node) {
   ReplicaHost& host = get_host(node);
   for (const auto& [shard, nodes] : placements_) {
     bool& is_moving = is_moving_[shard];
-    if (host.reconfigure_group(shard, nodes)) is_moving = false;
+    if (host.reconfigure_group(shard, nodes, /*placement_version=*/0)) is_moving = false;
     if (std::ranges::count(nodes, node) == 0) {
       if (!is_moving) host.remove_group(shard);
     } else if (!host.has_group(shard)) {
