@@ -79,6 +79,9 @@ class EventLoop {
   // The total time spent on tasks and I/O handlers, the running task possibly aside. Its rate of
   // increase is the loop's utilization.
   virtual Duration get_busy_time() const = 0;
+  // The time for which the loop's thread has had a CPU. Unlike the busy time, it excludes
+  // throttling and preemption. It may cost a system call.
+  virtual Duration get_cpu_time() const { return get_busy_time(); }
   // The part of the busy time that `scheduling_class` took.
   virtual Duration get_class_time(SchedulingClass scheduling_class) const = 0;
 };

@@ -17,6 +17,11 @@ constexpr Duration kDrainRedirectInterval = 3s;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kMaxVisitsPerSample = 50;
+// A slow node redirects another player as soon as one has left, so the other nodes set the pace.
+// The handshakes of one window take them less than a client's silence timeout.
+constexpr int kExitWindowSize = 300;
+// A client on WebSocket or behind a load balancer follows no redirect.
+constexpr Duration kExitTimeout = 1s;
 // A node that is cut off first sends away the players that await an answer. The others follow
 // gradually, or stay if the partition is short.
 constexpr uint64_t kIdleDisconnectDelaySamples = 4;
@@ -261,12 +266,20 @@ void Gateway::suggest_redirects() {
   // The pool weighs the pressures itself.
   if (is_shedding_players() || redirects_.get_pool().serves_all_players())
     remaining_visits = kMaxVisitsPerSample;
+  if (is_slow_) remaining_visits = update_exit_window();
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
     if (!visit_for_redirect(position->second)) return;
     redirect_cursor_ = position->first;
   }
   if (position == clients_.end()) redirect_cursor_ = 0;
+}
+
+int Gateway::update_exit_window() {
+  std::erase_if(pending_exits_, [this, now = context_.loop.get_time()](const auto& exit) {
+    return now >= exit.second || !clients_.contains(exit.first);
+  });
+  return kExitWindowSize - static_cast<int>(pending_exits_.size());
 }
 
 bool Gateway::visit_for_redirect(Client& client) {
@@ -296,6 +309,7 @@ bool Gateway::visit_for_redirect(Client& client) {
   if (address && !address->empty()) {
     client.connection->suggest_redirect(*address);
     if (is_draining_) client.exit_deadline = now + kHandoverTimeout;
+    if (is_slow_) pending_exits_.emplace_back(client.connection->get_id(), now + kExitTimeout);
     client.next_redirect_time = now + kRedirectInterval;
   } else if (address && loop_placement_ && player.affinity) {
     return suggest_other_loop(client, *player.affinity);

@@ -91,8 +91,10 @@ class Gateway final : private ClientConnection::Owner {
   void update_byte_budgets();
   void disconnect_unreachable_clients();
   void suggest_redirects();
-  // Returns false if the client's next node must not get another player yet.
+  // The number of further players that a slow node may redirect now.
+  int update_exit_window();
   bool is_shedding_players() const { return is_draining_ || is_slow_; }
+  // Returns false if the client's next node must not get another player yet.
   bool visit_for_redirect(Client& client);
   // The same for the loops of this node.
   bool suggest_other_loop(Client& client, const Affinity& affinity);
@@ -113,6 +115,8 @@ class Gateway final : private ClientConnection::Owner {
   bool is_stopping_ = false;
   // By client: when a player that was told of the stop is disconnected.
   std::deque<std::pair<uint64_t, MonotonicTime>> handover_deadlines_;
+  // By client: when a player that was redirected from this slow node leaves the exit window.
+  std::vector<std::pair<uint64_t, MonotonicTime>> pending_exits_;
   // The last client that hand_over_players() visited.
   uint64_t handover_cursor_ = 0;
   // Consecutive samples in which some shard was unreachable.

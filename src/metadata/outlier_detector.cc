@@ -36,8 +36,8 @@ struct Outlier {
 };
 
 // The upper median of the peers counts, so nothing moves if half of them are as slow.
-std::optional<Outlier> find_outlier(const NodeDelays& local, std::span<const NodeDelays> peers,
-                                    int sensitivity) {
+std::optional<Outlier> find_outlier(const NodeDelays& local, Duration busy_delay,
+                                    std::span<const NodeDelays> peers, int sensitivity) {
   if (peers.empty()) return std::nullopt;
   for (const Limit& limit : kLimits) {
     std::vector<Duration> delays;
@@ -45,7 +45,7 @@ std::optional<Outlier> find_outlier(const NodeDelays& local, std::span<const Nod
     std::ranges::sort(delays);
     const Duration peer_delay = delays[delays.size() / 2];
     if (sensitivity * local[limit.resource] >
-        std::max(limit.min_delay, kOutlierFactor * peer_delay)) {
+        std::max(limit.min_delay, kOutlierFactor * std::max(peer_delay, busy_delay))) {
       return Outlier{limit, peer_delay};
     }
   }
@@ -54,11 +54,11 @@ std::optional<Outlier> find_outlier(const NodeDelays& local, std::span<const Nod
 
 }  // namespace
 
-void OutlierDetector::add_sample(const NodeDelays& local, std::span<const NodeDelays> peers,
-                                 bool is_peer_slow) {
+void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
+                                 std::span<const NodeDelays> peers, bool is_peer_slow) {
   // A single peer could not carry the players of two more nodes, but may keep their leaderships.
   if (peers.size() < 2 && slow_resource_ != SlowResource::kDisk) peers = {};
-  const std::optional<Outlier> outlier = find_outlier(local, peers, /*sensitivity=*/1);
+  const std::optional<Outlier> outlier = find_outlier(local, busy_delay, peers, /*sensitivity=*/1);
   const bool is_slow = slow_resource_ != SlowResource::kNone;
   outlier_samples_ = (outlier_samples_ << 1).set(0, outlier.has_value());
   if (outlier && outlier_samples_.count() >= kMinOutlierSampleCount) {
@@ -87,7 +87,9 @@ void OutlierDetector::add_sample(const NodeDelays& local, std::span<const NodeDe
       is_peer_slow && verdict_count_ == 1
           ? kRecoveryTimeBesideSlowPeer
           : kRecoveryTime * (1 << std::min(verdict_count_ - 1, kMaxRecoveryDoublings));
-  if (healthy_duration_ < recovery_time || find_outlier(local, peers, /*sensitivity=*/2)) return;
+  if (healthy_duration_ < recovery_time ||
+      find_outlier(local, busy_delay, peers, /*sensitivity=*/2))
+    return;
   slow_resource_ = SlowResource::kNone;
   reason_.clear();
 }

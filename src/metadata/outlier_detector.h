@@ -29,8 +29,11 @@ class OutlierDetector {
  public:
   static constexpr Duration kSampleInterval = 500ms;
 
-  // `is_peer_slow` says whether another node has shed its load.
-  void add_sample(const NodeDelays& local, std::span<const NodeDelays> peers, bool is_peer_slow);
+  // `busy_delay` is the delay of the local loops that their own work causes. It is part of all
+  // three delays, and moving load costs more work. `is_peer_slow` says whether another node has
+  // shed its load.
+  void add_sample(const NodeDelays& local, Duration busy_delay, std::span<const NodeDelays> peers,
+                  bool is_peer_slow);
 
   SlowResource get_slow_resource() const { return slow_resource_; }
   // Empty unless the node is slow.

@@ -125,6 +125,12 @@ void EpollLoop::stop() {
   wakeup_->notify();
 }
 
+Duration EpollLoop::get_cpu_time() const {
+  timespec time{};
+  SUBSPACE_CHECK(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 void EpollLoop::submit(Task task) {
   std::unique_lock lock(foreign_mutex_);
   const bool needs_wakeup = foreign_tasks_.empty();

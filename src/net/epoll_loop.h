@@ -75,6 +75,7 @@ class EpollLoop final : public EventLoop {
   void coalesce_wakeups_until(MonotonicTime time) override { coalescing_end_time_ = time; }
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
   Duration get_busy_time() const override { return busy_time_; }
+  Duration get_cpu_time() const override;
   Duration get_class_time(SchedulingClass scheduling_class) const override {
     return classes_.get_class_time(scheduling_class, busy_time_);
   }

@@ -13,6 +13,15 @@ namespace {
 constexpr Duration kProbeInterval = 70ms;
 // The cost of a node does not grow with the cluster.
 constexpr size_t kMaxPeerCount = 4;
+// A loop that has had a CPU for this share of a sample is delayed by its own work.
+constexpr double kMinBusyCpuShare = 0.5;
+
+// A crowd may saturate any one loop but the main loop, whose work is the same on all nodes.
+Duration combine_loop_delays(std::vector<Duration> delays) {
+  const Duration main_loop_delay = delays.front();
+  std::ranges::sort(delays);
+  return std::max(main_loop_delay, delays[(delays.size() - 1) / 2]);
+}
 
 }  // namespace
 
@@ -37,7 +46,8 @@ Duration LatencyMonitor::DelayMeter::take_mean(MonotonicTime now) {
 LatencyMonitor::LatencyMonitor(NodeContext& node, const ReplicaHost& replicas)
     : node_(node),
       replicas_(replicas),
-      loop_meters_(node.secondary_loops.size()),
+      loops_(1 + node.secondary_loops.size()),
+      sample_time_(node.loop.get_time()),
       next_sample_time_(node.loop.get_time()),
       timer_(node.loop, [this] { on_timer(); }),
       scope_(node.loop) {
@@ -49,7 +59,8 @@ LatencyMonitor::~LatencyMonitor() { node_.mesh.set_handler(Service::kLatency, nu
 
 void LatencyMonitor::on_timer() {
   const MonotonicTime now = node_.loop.get_time();
-  main_loop_meter_.finish(now);
+  loops_[0].delays.finish(now);
+  loops_[0].cpu_time = node_.loop.get_cpu_time();
   if (now >= next_sample_time_) {
     next_sample_time_ =
         std::max(next_sample_time_, now - kProbeInterval) + OutlierDetector::kSampleInterval;
@@ -60,19 +71,21 @@ void LatencyMonitor::on_timer() {
   probe_peers(now);
   const Duration delay =
       kProbeInterval / 2 + Duration(node_.loop.generate_random() % kProbeInterval.count());
-  main_loop_meter_.try_start(node_.loop.get_time() + delay);
+  loops_[0].delays.try_start(node_.loop.get_time() + delay);
   timer_.start(delay);
 }
 
 void LatencyMonitor::probe_loops(MonotonicTime now) {
-  for (size_t index = 0; index < loop_meters_.size(); ++index) {
-    if (!loop_meters_[index].try_start(now)) continue;
-    EventLoop& loop = node_.secondary_loops[index].context.loop;
-    auto finish =
-        scope_.guard([this, index](MonotonicTime time) { loop_meters_[index].finish(time); });
+  for (size_t index = 1; index < loops_.size(); ++index) {
+    if (!loops_[index].delays.try_start(now)) continue;
+    EventLoop& loop = node_.secondary_loops[index - 1].context.loop;
+    auto finish = scope_.guard([this, index](MonotonicTime time, Duration cpu_time) {
+      loops_[index].delays.finish(time);
+      loops_[index].cpu_time = cpu_time;
+    });
     loop.submit([&loop, &main_loop = node_.loop, finish = std::move(finish)]() mutable {
-      main_loop.submit(
-          [finish = std::move(finish), time = loop.get_time()]() mutable { finish(time); });
+      main_loop.submit([finish = std::move(finish), time = loop.get_time(),
+                        cpu_time = loop.get_cpu_time()]() mutable { finish(time, cpu_time); });
     });
   }
 }
@@ -139,14 +152,25 @@ Duration LatencyMonitor::take_sync_time() {
                   replicas_.get_log_sync_age());
 }
 
+// A node that has restarted loads and catches up first, and has no load to shed until then.
+bool LatencyMonitor::has_caught_up() {
+  const auto is_serving = [this](ShardId group) {
+    return replicas_.get_group_status(group)->is_serving;
+  };
+  has_caught_up_ = has_caught_up_ || std::ranges::all_of(replicas_.list_groups(), is_serving);
+  return has_caught_up_;
+}
+
 void LatencyMonitor::take_sample(MonotonicTime now) {
-  // A crowd may saturate any one loop but the main loop, whose work is the same on all nodes.
-  std::vector<Duration> loop_delays{main_loop_meter_.take_mean(now)};
-  const Duration main_loop_delay = loop_delays.front();
-  for (DelayMeter& meter : loop_meters_) loop_delays.push_back(meter.take_mean(now));
-  std::ranges::sort(loop_delays);
-  delays_[SlowResource::kCpu] =
-      std::max(main_loop_delay, loop_delays[(loop_delays.size() - 1) / 2]);
+  const Duration elapsed_time = now - std::exchange(sample_time_, now);
+  std::vector<Duration> loop_delays;
+  std::vector<Duration> busy_delays;
+  for (Loop& loop : loops_) {
+    const Duration cpu_time = loop.cpu_time - std::exchange(loop.sampled_cpu_time, loop.cpu_time);
+    loop_delays.push_back(loop.delays.take_mean(now));
+    busy_delays.push_back(cpu_time >= kMinBusyCpuShare * elapsed_time ? loop_delays.back() : 0s);
+  }
+  delays_[SlowResource::kCpu] = combine_loop_delays(std::move(loop_delays));
   delays_[SlowResource::kDisk] = take_sync_time();
 
   std::vector<NodeDelays> peer_delays;
@@ -160,7 +184,9 @@ void LatencyMonitor::take_sample(MonotonicTime now) {
   }
   delays_[SlowResource::kNetwork] = round_trips.empty() ? 0s : std::ranges::min(round_trips);
 
-  detector_.add_sample(delays_, peer_delays, is_peer_slow);
+  if (!has_caught_up()) return;
+  detector_.add_sample(delays_, combine_loop_delays(std::move(busy_delays)), peer_delays,
+                       is_peer_slow);
   const SlowResource resource = detector_.get_slow_resource();
   if (resource == node_.router.get_slow_resource(node_.id)) return;
   if (resource == SlowResource::kNone) {

@@ -39,6 +39,13 @@ class LatencyMonitor final : private PeerHandler {
     int probe_count_ = 0;
   };
 
+  struct Loop {
+    DelayMeter delays;
+    // At the end of the last probe, and of the last one before the previous sample.
+    Duration cpu_time{};
+    Duration sampled_cpu_time{};
+  };
+
   struct Peer {
     DelayMeter round_trips;
     uint64_t sequence = 0;
@@ -54,18 +61,20 @@ class LatencyMonitor final : private PeerHandler {
   void choose_peers();
   void take_sample(MonotonicTime now);
   Duration take_sync_time();
+  bool has_caught_up();
 
   NodeContext& node_;
   const ReplicaHost& replicas_;
   OutlierDetector detector_;
   NodeDelays delays_;
-  DelayMeter main_loop_meter_;
-  // In the order of NodeContext::secondary_loops.
-  std::vector<DelayMeter> loop_meters_;
+  // The main loop, and then NodeContext::secondary_loops.
+  std::vector<Loop> loops_;
   std::map<NodeId, Peer> peers_;
   uint64_t last_sequence_ = 0;
   ReplicationCounters sampled_counters_;
+  MonotonicTime sample_time_;
   MonotonicTime next_sample_time_;
+  bool has_caught_up_ = false;
   Timer timer_;
   TaskScope scope_;
 };

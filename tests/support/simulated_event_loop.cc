@@ -78,6 +78,7 @@ void SimulatedEventLoop::set_cpu_quota(double share) {
 void SimulatedEventLoop::start_quota_period() {
   quota_event_ = events_.schedule(kQuotaPeriod, [this] { start_quota_period(); });
   cpu_.consume_time(throttled_time_);
+  total_throttled_time_ += throttled_time_;
 }
 
 void SimulatedEventLoop::post(Task task) { schedule_task(0ns, std::move(task)); }

@@ -48,6 +48,7 @@ class SimulatedEventLoop final : public EventLoop {
   void cancel_timer(TimerId timer) override;
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
   Duration get_busy_time() const override { return cpu_.get_busy_time(); }
+  Duration get_cpu_time() const override { return get_busy_time() - total_throttled_time_; }
   Duration get_class_time(SchedulingClass scheduling_class) const override {
     return classes_.get_class_time(scheduling_class, get_busy_time());
   }
@@ -131,6 +132,7 @@ class SimulatedEventLoop final : public EventLoop {
   TimerId quantum_event_;
   std::optional<MonotonicTime> quantum_deadline_;
   Duration busy_time_after_quantum_{};
+  Duration total_throttled_time_{};
   Duration last_submission_time_{};
   SimulatedEventLoop* main_loop_ = this;
   std::list<SimulatedEventLoop> siblings_;

@@ -22,12 +22,13 @@ class OutlierDetectorTest : public testing::Test {
  protected:
   SlowResource add_samples(const NodeDelays& local, Duration duration) {
     for (; duration > 0s; duration -= OutlierDetector::kSampleInterval)
-      detector.add_sample(local, peers, is_peer_slow);
+      detector.add_sample(local, busy_delay, peers, is_peer_slow);
     return detector.get_slow_resource();
   }
 
   OutlierDetector detector;
   std::vector<NodeDelays> peers{kHealthy, kHealthy};
+  Duration busy_delay{};
   bool is_peer_slow = false;
 };
 
@@ -40,6 +41,12 @@ TEST_F(OutlierDetectorTest, NamesTheResourceAfterTwoSeconds) {
 
 TEST_F(OutlierDetectorTest, LoopDelayExplainsTheOtherDelays) {
   EXPECT_EQ(add_samples({{50ms, 50ms, 40ms}}, 2s), kCpu);
+}
+
+TEST_F(OutlierDetectorTest, BusyLoopHidesOnlyTheDelaysThatItExplains) {
+  busy_delay = 20ms;
+  EXPECT_EQ(add_samples({{40ms, 40ms, 20ms}}, 1min), kNone);
+  EXPECT_EQ(add_samples({{40ms, 140ms, 20ms}}, 2s), kNetwork);
 }
 
 TEST_F(OutlierDetectorTest, IgnoresShortDelaysAndOccasionalStalls) {
