@@ -68,7 +68,7 @@
 | [scene-loops](decisions/scene-loops.md) | View work on loops of its own, and query workers |
 | [scenes](decisions/scenes.md) | Scenes |
 | [scheduling-classes](decisions/scheduling-classes.md) | Scheduling classes |
-| [shard-outage](decisions/shard-outage.md) | A shard without a quorum (not built) |
+| [shard-outage](decisions/shard-outage.md) | A shard without a quorum |
 | [shared-tables](decisions/shared-tables.md) | One table per scene and subspace |
 | [simulated-environment](decisions/simulated-environment.md) | The simulated environment |
 | [simulator](decisions/simulator.md) | The simulator |

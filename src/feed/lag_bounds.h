@@ -71,6 +71,10 @@ constexpr Milliseconds get_tick_interval(Milliseconds far_lag) {
 inline constexpr Milliseconds kMaxFetchDelay = 350ms;
 // The same for a version that the low watermark holds back.
 inline constexpr Milliseconds kMaxLowWatermarkDelay = 900ms;
+// During the outage of a shard, an older intent hides its vessel and no longer holds others back.
+inline constexpr Milliseconds kMaxIntentAge = 400ms;
+// A shard without a leader for this long is in an outage. It is longer than an election.
+inline constexpr Milliseconds kOutageTimeout = 3s;
 // Each tick fetches the versions up to this long after the next one.
 inline constexpr Milliseconds kFetchLead = 1200ms;
 // How long a gateway collects corrections.

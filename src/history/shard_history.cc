@@ -111,7 +111,7 @@ void ShardHistory::finish_entry() {
 }
 
 void ShardHistory::publish_progress() {
-  std::vector<VesselId> intents = replica_->list_intents();
+  std::vector<VesselIntent> intents = replica_->list_intents();
   const size_t byte_count = std::span(intents).size_bytes();
   publish_change([time = replica_->get_resolved_time(), intents = std::move(intents)](
                      ReadableShard& copy) mutable { copy.set_progress(time, std::move(intents)); },

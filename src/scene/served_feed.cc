@@ -154,6 +154,26 @@ void ServedFeed::report_log_times() {
   subscriptions_.report_lagging_scenes(get_log_time());
 }
 
+void ServedFeed::report_stalled_intents() {
+  std::vector<VesselId> vessels;
+  ClusterTime time(std::numeric_limits<int64_t>::max());
+  for (const ShardId shard : shards_) {
+    time = std::min(time, context_.replicas.find_replica(shard)->list_stalled_intents(
+                              lag::kMaxIntentAge, vessels));
+  }
+  const bool is_awaited =
+      sent_partial_resolved_time_ <= awaited_pair_time_ && sent_partial_resolved_time_ < time;
+  if (vessels.empty() || members_.has_unsent_events() || (output_.is_empty() && !is_awaited))
+    return;
+  sent_partial_resolved_time_ = time;
+  output_.get_update().set_partial_resolved_time(time.value);
+  std::ranges::sort(vessels);
+  if (vessels == sent_stalled_vessels_) return;
+  internal::StalledIntents& intents = *output_.get_update().mutable_stalled_intents();
+  for (const VesselId vessel : vessels) intents.add_vessel_ids(vessel.value);
+  sent_stalled_vessels_ = std::move(vessels);
+}
+
 void ServedFeed::flush_output() {
   if (output_.has_overflowed())
     abandon_all_shards(absl::ResourceExhaustedError("the gateway has not applied its backlog"));
@@ -163,6 +183,7 @@ void ServedFeed::flush_output() {
     resolved_time =
         std::min(resolved_time, context_.replicas.find_replica(shard)->get_resolved_time());
   resolved_time = members_.send_events(resolved_time);
+  report_stalled_intents();
 
   const bool is_awaited =
       sent_resolved_time_ <= awaited_pair_time_ && sent_resolved_time_ < resolved_time;

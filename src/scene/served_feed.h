@@ -42,6 +42,7 @@ class ServedFeed {
   // The matcher has also reported the contacts of every such write.
   ClusterTime get_matched_time() const;
   void report_log_times();
+  void report_stalled_intents();
   void flush_output();
 
   FeedServerContext& context_;
@@ -53,6 +54,8 @@ class ServedFeed {
   ClusterTime resume_time_;
   ClusterTime awaited_pair_time_;
   ClusterTime sent_resolved_time_;
+  ClusterTime sent_partial_resolved_time_;
+  std::vector<VesselId> sent_stalled_vessels_;
   FeedOutput output_;
   MemberTable members_;
   SubscriptionTable subscriptions_;

@@ -67,8 +67,8 @@ ClusterTime ShardReplica::get_resolved_time() const {
   return shard_->get_locks().get_resolved_time();
 }
 
-std::vector<VesselId> ShardReplica::list_intents() const {
-  return shard_->get_locks().list_locked_vessels();
+std::vector<VesselIntent> ShardReplica::list_intents() const {
+  return shard_->get_locks().list_intents();
 }
 
 void ShardReplica::pass_read_barrier(Callback<void(bool)> on_done) {

@@ -31,7 +31,7 @@ class ShardReplica final : public StateMachine, private ServingReplica {
 
  private:
   ClusterTime get_resolved_time() const override;
-  std::vector<VesselId> list_intents() const override;
+  std::vector<VesselIntent> list_intents() const override;
   void pass_read_barrier(Callback<void(bool)> on_done) override;
 
   ShardId get_shard_id() const { return shard_->get_context().shard; }

@@ -45,6 +45,13 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
     context.subscriptions.on_shard_released(feed_id);
   }
   void on_feed_closed(uint64_t feed_id) override { context.subscriptions.on_feed_closed(feed_id); }
+  void on_shards_excluded() override {
+    context.subscriptions.on_shards_excluded();
+    context.barriers.on_shards_excluded();
+  }
+  void on_visibility_changed(const LowWatermark::Changes& changes) override {
+    context.cache.report_visibility_changes(changes);
+  }
   void on_completeness_changed() override { context.completeness_signal.notify_all(); }
   size_t get_scene_count() const override { return context.statistics.scene_count; }
   bool is_reloading(uint64_t feed_id) const override {

@@ -48,6 +48,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(1, lose_replies_then_restart);
   SUBSPACE_ADD_FAULT(3, slow_machine);
   SUBSPACE_ADD_FAULT(2, roll_back_majority);
+  SUBSPACE_ADD_FAULT(3, stop_shard);
 #undef SUBSPACE_ADD_FAULT
 }
 
@@ -103,10 +104,10 @@ void FaultInjector::inject_fault() {
   (this->*fault.inject)(node);
 }
 
-void FaultInjector::schedule_repair(Duration max_duration, Task repair) {
+void FaultInjector::schedule_repair(DurationRange durations, Task repair) {
   const uint64_t id = ++last_repair_id_;
   pending_repairs_[id] = std::move(repair);
-  const Duration duration = random_.generate_duration({1ms, max_duration});
+  const Duration duration = random_.generate_duration(durations);
   context_.write_trace("fault lasts {} ms", duration / 1ms);
   context_.simulation.schedule(duration, [this, id] {
     if (auto entry = pending_repairs_.extract(id)) entry.mapped()();

@@ -38,7 +38,10 @@ class FaultInjector {
   void schedule_repair(Task repair) {
     schedule_repair(context_.config.max_fault_duration, std::move(repair));
   }
-  void schedule_repair(Duration max_duration, Task repair);
+  void schedule_repair(Duration max_duration, Task repair) {
+    schedule_repair({1ms, max_duration}, std::move(repair));
+  }
+  void schedule_repair(DurationRange durations, Task repair);
   void schedule_network_repair();
   SimulatedMachine& get_machine(NodeId node) { return context_.cluster.get_machine(node); }
   const std::string& get_host_name(NodeId node) { return get_machine(node).get_host_name(); }
@@ -86,6 +89,7 @@ class FaultInjector {
   void schedule_step(Duration delay, Task step);
   void lose_replies_then_restart(NodeId node);
   void roll_back_majority(NodeId node);
+  void stop_shard(NodeId node);
 
   RunContext& context_;
   NodeSupervisor& supervisor_;

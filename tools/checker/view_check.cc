@@ -271,6 +271,10 @@ void ViewCheck::check_whole_view(const Read& read, bool needs_scan) {
     findings_.add_count("views");
     for (const auto& [id, seen] : view_.versions) check_freshness(run_, seen, read, findings_);
   } else if (view_.status != v1::VIEW_STATUS_NO_FOCUS) {
+    // An incomplete landing may lack any vessel, but those that it has are current.
+    if (read.kind != "landing" || view_.status != v1::VIEW_STATUS_INCOMPLETE) return;
+    findings_.add_count("incomplete_landings");
+    for (const auto& [id, seen] : view_.versions) check_freshness(run_, seen, read, findings_);
     return;
   }
   view_.read = read;

@@ -32,7 +32,7 @@ constexpr int kOpenedSceneCount = 7;
 
 struct Replica final : ServingReplica {
   ClusterTime get_resolved_time() const override { return shard->get_context().now; }
-  std::vector<VesselId> list_intents() const override { return {}; }
+  std::vector<VesselIntent> list_intents() const override { return {}; }
   void pass_read_barrier(Callback<void(bool)> on_done) override { on_done(true); }
 
   std::unique_ptr<Shard> shard;

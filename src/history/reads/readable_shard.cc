@@ -34,11 +34,25 @@ void ReadableShard::suspend() {
   is_suspended_ = true;
 }
 
-void ReadableShard::set_progress(ClusterTime resolved_time, std::vector<VesselId> intents) {
+void ReadableShard::set_progress(ClusterTime resolved_time, std::vector<VesselIntent> intents) {
   resolved_time_ = resolved_time;
   intents_ = std::move(intents);
-  std::ranges::sort(intents_);
+  intents_time_ = log_time_;
+  std::ranges::sort(intents_, {}, &VesselIntent::vessel);
   if (is_serving_) reader_.observer_->on_entry_applied(id_);
+}
+
+ClusterTime ReadableShard::list_stalled_intents(Milliseconds max_age,
+                                                std::vector<VesselId>& vessels) const {
+  ClusterTime time = intents_time_;
+  for (const auto& [vessel, lock_time] : intents_) {
+    if (intents_time_ - lock_time > max_age) {
+      vessels.push_back(vessel);
+    } else {
+      time = std::min(time, lock_time);
+    }
+  }
+  return time;
 }
 
 // Events are rare, so their tubes are fitted again instead of being queued.

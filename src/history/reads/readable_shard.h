@@ -8,6 +8,7 @@
 
 #include "history/changes/change_queue.h"
 #include "history/heads/recent_history.h"
+#include "history/serving_replica.h"
 
 namespace subspace {
 
@@ -29,8 +30,13 @@ class ReadableShard {
   ClusterTime get_log_time() const { return log_time_; }
   // This replica has applied its half of every two-vessel write with a lower pair time.
   ClusterTime get_resolved_time() const { return resolved_time_; }
-  bool has_intent(VesselId vessel) const { return std::ranges::binary_search(intents_, vessel); }
+  bool has_intent(VesselId vessel) const {
+    return std::ranges::binary_search(intents_, vessel, {}, &VesselIntent::vessel);
+  }
   bool has_intents() const { return !intents_.empty(); }
+  // Appends the vessels whose intents are older than `max_age`, and returns the resolved time of
+  // all others.
+  ClusterTime list_stalled_intents(Milliseconds max_age, std::vector<VesselId>& vessels) const;
   // As Replica::pass_read_barrier(), and then waits until this copy has caught up with it.
   // `on_done` may be destroyed on the writer's loop instead.
   void pass_read_barrier(Callback<void(bool)> on_done);
@@ -45,7 +51,7 @@ class ReadableShard {
   // The copy gets no more changes.
   void suspend();
   // Ends an entry.
-  void set_progress(ClusterTime resolved_time, std::vector<VesselId> intents);
+  void set_progress(ClusterTime resolved_time, std::vector<VesselIntent> intents);
   void append_version(const VersionPtr& version);
   // Removes their payloads from the start of `payloads`.
   void append_updates(std::span<const QueuedUpdate> updates, std::string_view& payloads);
@@ -60,8 +66,9 @@ class ReadableShard {
   bool is_suspended_ = false;
   ClusterTime log_time_;
   ClusterTime resolved_time_;
-  // Sorted.
-  std::vector<VesselId> intents_;
+  // The log time at which `intents_` were listed. They are sorted by vessel.
+  ClusterTime intents_time_;
+  std::vector<VesselIntent> intents_;
   std::string previous_payload_;
 };
 

@@ -65,6 +65,7 @@ class MemberTable {
   // Sends the events for which there is credit. Returns the replicas' `resolved_time` if no event
   // is left, and otherwise an earlier one that covers none of them.
   ClusterTime send_events(ClusterTime resolved_time);
+  bool has_unsent_events() const { return !events_.is_empty(); }
   void schedule_sends();
 
   // Writes are ignored until the first. Call the second before each report, which releases the

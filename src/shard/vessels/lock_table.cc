@@ -44,10 +44,11 @@ void LockTable::rebuild_index() {
   });
 }
 
-std::vector<VesselId> LockTable::list_locked_vessels() const {
-  std::vector<VesselId> vessels;
-  locks_.visit_records([&](VesselId vessel, const Lock&) { vessels.push_back(vessel); });
-  return vessels;
+std::vector<VesselIntent> LockTable::list_intents() const {
+  std::vector<VesselIntent> intents;
+  locks_.visit_records(
+      [&](VesselId vessel, const Lock& lock) { intents.push_back({vessel, lock.lock_time}); });
+  return intents;
 }
 
 bool LockTable::admits_operator_write(VesselId vessel) const {

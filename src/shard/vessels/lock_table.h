@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "history/serving_replica.h"
 #include "shard/mailbox/mailboxes.h"
 #include "shard/records/record_map.h"
 
@@ -56,7 +57,7 @@ class LockTable {
   // Whether `actor` may write to `host` in a two-vessel write, which keeps the host's motion.
   bool admits_host_write(VesselId host, PlayerId actor) const;
   size_t get_lock_count() const { return locks_.get_size(); }
-  std::vector<VesselId> list_locked_vessels() const;
+  std::vector<VesselIntent> list_intents() const;
   // As ServingReplica::get_resolved_time().
   ClusterTime get_resolved_time() const {
     return lock_times_.empty() ? context_.now : *lock_times_.begin();

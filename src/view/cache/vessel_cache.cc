@@ -250,6 +250,17 @@ void VesselCache::invalidate_heads(const Feed& feed, const internal::MissedWrite
   });
 }
 
+void VesselCache::report_visibility_changes(const LowWatermark::Changes& changes) {
+  for (const VesselId id : changes.vessels) {
+    if (HeldVessel* vessel = find_vessel(id)) report_missed_writes(*vessel);
+  }
+  if (changes.shards.empty()) return;
+  vessels_.visit_entries([&](VesselId id, const std::unique_ptr<HeldVessel>& vessel) {
+    if (std::ranges::count(changes.shards, feeds_.get_vessel_shard(id)) != 0)
+      report_missed_writes(*vessel);
+  });
+}
+
 void VesselCache::evict_slice() {
   const MonotonicTime now = loop_.get_time();
   for (size_t count = (eviction_list_.size() + kEvictionSliceCount - 1) / kEvictionSliceCount;

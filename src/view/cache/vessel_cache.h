@@ -104,6 +104,8 @@ class VesselCache {
   // Makes viewers send the new `feed` the fetches that its predecessor has not answered.
   void repeat_fetches(const Feed& feed);
   void invalidate_heads(const Feed& feed, const internal::MissedWrites& missed);
+  // To its observers, a vessel that is hidden or shown again has an event.
+  void report_visibility_changes(const LowWatermark::Changes& changes);
 
  private:
   bool decode_run(HeldVessel& vessel, const FeedRun& run);

@@ -63,6 +63,15 @@ void BarrierBatcher::on_feed_opened(Feed& feed) {
   }
 }
 
+void BarrierBatcher::on_shards_excluded() {
+  for (auto entry = awaited_feeds_.begin(); entry != awaited_feeds_.end();) {
+    std::erase_if(entry->second, [this](uint64_t id) { return feeds_.find_feed(id) == nullptr; });
+    entry = finish_if_confirmed(entry);
+  }
+  schedule_barrier();
+  on_feed_progress();
+}
+
 void BarrierBatcher::request_confirmation(AwaitedFeeds::value_type& entry, Feed& feed) {
   const Subscription* subscription = subscriptions_.find_subscription(entry.first.first);
   if (subscription == nullptr || !subscriptions_.belongs_on_feed(*subscription, feed)) return;
@@ -102,6 +111,8 @@ void BarrierBatcher::send_barrier() {
   for (const uint64_t id : std::exchange(next_subscription_ids_, {})) {
     const auto entry = awaited_feeds_.try_emplace({id, last_barrier_id_}).first;
     for (auto& [feed_id, feed] : feeds_.get_feeds()) request_confirmation(*entry, feed);
+    // No feed has the watch of an excluded shard's vessel.
+    finish_if_confirmed(entry);
   }
 }
 

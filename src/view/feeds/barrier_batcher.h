@@ -24,6 +24,7 @@ class BarrierBatcher {
   // Call it when a subscription may have loaded.
   void on_feed_progress() { progress_signal_.notify_all(); }
   void on_feed_opened(Feed& feed);
+  void on_shards_excluded();
 
  private:
   // By subscription id and barrier id: the feeds that have yet to confirm.

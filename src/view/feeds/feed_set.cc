@@ -28,6 +28,7 @@ FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const Cl
       shards_(shard_count),
       unassigned_shard_count_(shard_count),
       max_window_bytes_(max_window_bytes),
+      low_watermark_(shard_count),
       routes_changed_at_(loop.get_time()),
       send_timer_(loop, [this] { send_requests(); }),
       check_timer_(loop, [this] { check_feeds(); }),
@@ -67,20 +68,33 @@ void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
   }
   for (const ShardId shard : feed.shards) {
     ShardState& state = shards_[shard.value];
-    state.resolved_time = std::max(state.resolved_time, ClusterTime(update.resolved_time()));
     state.resume_timestamp =
         std::max(state.resume_timestamp, ClusterTime(update.resume_timestamp()));
   }
-  const ClusterTime low_watermark =
-      std::ranges::min_element(shards_, {}, &ShardState::resolved_time)->resolved_time;
-  if (std::exchange(low_watermark_, low_watermark) != low_watermark)
-    low_watermark_signal_.notify_all();
+  if (update.has_stalled_intents()) {
+    feed.stalled_vessels.clear();
+    for (const uint64_t id : update.stalled_intents().vessel_ids())
+      feed.stalled_vessels.emplace_back(id);
+  }
+  low_watermark_.add_progress(feed.shards,
+                              {ClusterTime(update.resolved_time()),
+                               ClusterTime(update.partial_resolved_time()), feed.stalled_vessels});
+  update_low_watermark();
   feed.are_queries_stalled |= update.are_queries_stalled();
   feed.passed_barrier_id = std::max(feed.passed_barrier_id, update.passed_barrier_id());
   if (!update.shards().empty()) update_completeness();
   if (!feed.input.is_credit_due()) return;
   feed.unsent.mutable_feed();
   send_request(feed);
+}
+
+void FeedSet::update_low_watermark() {
+  const ClusterTime previous_time = low_watermark_.get_time();
+  if (const LowWatermark::Changes changes = low_watermark_.update_time(); !changes.is_empty()) {
+    observer_.on_visibility_changed(changes);
+    update_completeness();
+  }
+  if (low_watermark_.get_time() != previous_time) low_watermark_signal_.notify_all();
 }
 
 void FeedSet::on_shard_lost(NodeId sender, const internal::LostShard& lost) {
@@ -121,6 +135,7 @@ void FeedSet::await_low_watermark(ClusterTime pair_time, Waiter& waiter) {
 }
 
 void FeedSet::check_feeds() {
+  update_excluded_shards();
   release_lagging_shards();
   release_loading_shards();
   release_shards_of_slow_nodes();
@@ -157,7 +172,7 @@ std::vector<PlannedFeed> FeedSet::make_plan(std::span<const ShardId> shards) con
 void FeedSet::assign_shards() {
   std::vector<ShardId> unassigned;
   for (size_t index = 0; index < shards_.size(); ++index) {
-    if (shards_[index].feed != nullptr) continue;
+    if (shards_[index].feed != nullptr || low_watermark_.is_excluded(ShardId(index))) continue;
     unassigned.emplace_back(index);
     shards_[index].assigned_at = loop_.get_time();
   }
@@ -224,21 +239,29 @@ bool FeedSet::is_settled(ClusterTime time) const {
 }
 
 bool FeedSet::is_settled(VesselId vessel, ClusterTime time) const {
-  const ShardState& shard = shards_[get_vessel_shard(vessel).value];
-  return time <= shard.non_lagging_resume_timestamp + lag::kMaxSettlementLag;
+  const ShardId shard = get_vessel_shard(vessel);
+  return time <= shards_[shard.value].non_lagging_resume_timestamp + lag::kMaxSettlementLag ||
+         low_watermark_.is_excluded(shard);
 }
 
 void FeedSet::update_completeness() {
-  const ClusterTime min_log_time =
-      std::ranges::min_element(shards_, {}, &ShardState::log_time)->log_time;
-  min_non_lagging_resume_timestamp_ =
-      std::ranges::min_element(shards_, {}, &ShardState::non_lagging_resume_timestamp)
-          ->non_lagging_resume_timestamp;
+  ClusterTime min_log_time(std::numeric_limits<int64_t>::max());
+  min_non_lagging_resume_timestamp_ = min_log_time;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    if (low_watermark_.is_excluded(ShardId(index))) continue;
+    min_log_time = std::min(min_log_time, shards_[index].log_time);
+    min_non_lagging_resume_timestamp_ =
+        std::min(min_non_lagging_resume_timestamp_, shards_[index].non_lagging_resume_timestamp);
+  }
   complete_until_ = std::min(min_log_time + lag::kMaxFeedLag,
                              min_non_lagging_resume_timestamp_ + lag::kMaxSettlementLag);
-  const bool is_complete =
+  const bool is_current =
       covers_all_shards() && min_log_time > ClusterTime() && clock_.get_time() <= complete_until_;
-  if (std::exchange(is_complete_, is_complete) != is_complete) observer_.on_completeness_changed();
+  const bool is_complete = is_current && !has_hidden_vessels();
+  if (is_current == is_current_ && is_complete == is_complete_) return;
+  is_current_ = is_current;
+  is_complete_ = is_complete;
+  observer_.on_completeness_changed();
 }
 
 void FeedSet::send_requests() {

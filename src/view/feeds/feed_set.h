@@ -13,6 +13,7 @@
 #include "subspace/internal/feed.pb.h"
 #include "view/feeds/feed_input.h"
 #include "view/feeds/feed_plan.h"
+#include "view/feeds/low_watermark.h"
 #include "view/signal.h"
 
 namespace subspace {
@@ -33,13 +34,16 @@ struct Feed {
   std::optional<std::vector<uint64_t>> reopening_ids;
   // From the feed's last report.
   std::vector<uint64_t> lagging_scene_ids;
+  // From the last update that listed them. Sorted.
+  std::vector<VesselId> stalled_vessels;
   // Set by a report, and cleared by the next check.
   bool are_queries_stalled = false;
   ClusterTime opening_time;
 };
 
 // Assigns every shard to at most one feed, moves shards whose feed fails or lags, and derives the
-// low watermark from the feeds' progress.
+// low watermark from the feeds' progress. A shard that stays without a leader is excluded: it gets
+// no feed, and nothing waits for it.
 class FeedSet {
  public:
   class Observer {
@@ -53,6 +57,10 @@ class FeedSet {
     // Some shard leaves the feed. Precedes on_feed_closed().
     virtual void on_shard_released(uint64_t feed_id) = 0;
     virtual void on_feed_closed(uint64_t feed_id) = 0;
+    // No feed replaces those that have closed.
+    virtual void on_shards_excluded() = 0;
+    virtual void on_visibility_changed(const LowWatermark::Changes& changes) = 0;
+    // is_current() or is_complete() has changed.
     virtual void on_completeness_changed() = 0;
     // The number of scenes that a new feed would have to load.
     virtual size_t get_scene_count() const = 0;
@@ -88,12 +96,15 @@ class FeedSet {
   void abandon_feed(const Feed& feed);
   void on_link_down(NodeId node);
 
+  // From here on, "all shards" means those that are not excluded.
   bool covers_all_shards() const { return unassigned_shard_count_ == 0; }
-  // Every shard has a feed, and none lags.
+  // All shards have a feed, and none lags.
+  bool is_current() const { return is_current_; }
+  // Moreover, no vessel is hidden.
   bool is_complete() const { return is_complete_; }
   // Call it before relying on is_complete() at `time`, because the periodic check may be late.
   void check_completeness(ClusterTime time) {
-    if (is_complete_ && time > complete_until_) update_completeness();
+    if (is_current_ && time > complete_until_) update_completeness();
   }
   // Whether the subscriptions that are loaded and do not lag have every write that is
   // kMaxSettlementLag older than `time`, with its contacts: on all shards, or on that of `vessel`.
@@ -102,8 +113,11 @@ class FeedSet {
   // The newest barrier that has passed on the current feeds of all shards.
   uint64_t get_passed_barrier_id() const;
 
-  // Both versions of every two-vessel write with a lower pair time have been reported.
-  ClusterTime get_low_watermark() const { return low_watermark_; }
+  // Both versions of every two-vessel write with a lower pair time have been reported, except
+  // those of hidden vessels, which no view may hold.
+  ClusterTime get_low_watermark() const { return low_watermark_.get_time(); }
+  bool has_hidden_vessels() const { return low_watermark_.has_hidden_vessels(); }
+  bool is_hidden(VesselId vessel) const { return low_watermark_.is_hidden(vessel); }
   // Notifies `waiter` when the low watermark advances, and asks for prompt progress up to
   // `pair_time`.
   void await_low_watermark(ClusterTime pair_time, Waiter& waiter);
@@ -114,7 +128,6 @@ class FeedSet {
   struct ShardState {
     Feed* feed = nullptr;
     ClusterTime log_time;
-    ClusterTime resolved_time;
     // The next feed resumes from here.
     ClusterTime resume_timestamp;
     ClusterTime non_lagging_resume_timestamp;
@@ -124,12 +137,15 @@ class FeedSet {
     std::array<MonotonicTime, 2> advanced_at;
     // The number of consecutive checks at which the shard lagged although it had a leader.
     int lag_count = 0;
+    // The number of consecutive checks at which only other shards had a leader.
+    int leaderless_count = 0;
     // When the shard last got a feed after having none. Its lag at that time is not that feed's.
     MonotonicTime assigned_at;
     MonotonicTime avoid_until;
   };
 
   void check_feeds();
+  void update_excluded_shards();
   void release_lagging_shards();
   void release_loading_shards();
   void release_shards_of_slow_nodes();
@@ -146,6 +162,7 @@ class FeedSet {
   // The lowest resume timestamp of the feed's shards.
   ClusterTime get_resume_time(const Feed& feed) const;
   void reopen_subscriptions();
+  void update_low_watermark();
   void update_completeness();
   void send_requests();
   void send_request(Feed& feed);
@@ -161,11 +178,12 @@ class FeedSet {
   std::map<uint64_t, Feed> feeds_;
   uint64_t last_feed_id_ = 0;
   const uint32_t max_window_bytes_;
+  bool is_current_ = false;
   bool is_complete_ = false;
   // Unless a report arrives.
   ClusterTime complete_until_;
   ClusterTime min_non_lagging_resume_timestamp_;
-  ClusterTime low_watermark_;
+  LowWatermark low_watermark_;
   ClusterTime awaited_pair_time_;
   ClusterTime max_log_time_;
   Signal low_watermark_signal_;

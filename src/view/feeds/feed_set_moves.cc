@@ -40,6 +40,12 @@ size_t count_lagging_replicas(const Router& router, ShardId shard) {
                                [&](NodeId node) { return router.is_lagging(shard, node); });
 }
 
+// A follower may reach a leader that this node does not.
+bool has_leader(const Router& router, ShardId shard) {
+  return router.find_leader(shard) ||
+         count_lagging_replicas(router, shard) < router.get_serving_nodes(shard).size();
+}
+
 bool has_better_replica(const Router& router, ShardId shard, NodeId node) {
   return router.is_lagging(shard, node) &&
          count_lagging_replicas(router, shard) < router.get_serving_nodes(shard).size();
@@ -59,6 +65,38 @@ bool FeedSet::record_arrival(const Feed& feed, const internal::FeedUpdate& updat
       shard.advanced_at = {shard.advanced_at[1], now};
   }
   return true;
+}
+
+// A gateway that reaches no leader excludes nothing more, so its views keep their vessels.
+void FeedSet::update_excluded_shards() {
+  bool has_any_leader = false;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const ShardId shard(index);
+    if (!has_leader(router_, shard)) continue;
+    has_any_leader = true;
+    if (!low_watermark_.is_excluded(shard)) continue;
+    low_watermark_.set_excluded(shard, false);
+    ++unassigned_shard_count_;
+  }
+  bool has_excluded_shard = false;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const ShardId shard(index);
+    ShardState& state = shards_[index];
+    if (low_watermark_.is_excluded(shard)) continue;
+    const bool is_leaderless = has_any_leader && !has_leader(router_, shard);
+    state.leaderless_count = is_leaderless ? state.leaderless_count + 1 : 0;
+    if (state.leaderless_count < lag::kOutageTimeout / lag::kFeedCheckInterval) continue;
+    SUBSPACE_COUNT_PATH("feed_shard_excluded");
+    if (state.feed != nullptr) release_shard(shard);
+    --unassigned_shard_count_;
+    low_watermark_.set_excluded(shard, true);
+    // The scenes that load from now on lack its vessels, so its next feed must not resume.
+    state.resume_timestamp = ClusterTime();
+    has_excluded_shard = true;
+  }
+  if (!has_excluded_shard) return;
+  update_low_watermark();
+  observer_.on_shards_excluded();
 }
 
 void FeedSet::release_lagging_shards() {

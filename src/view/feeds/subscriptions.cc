@@ -84,14 +84,18 @@ bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update)
     if (subscription == nullptr) continue;
     std::erase(subscription->loading_feed_ids, feed.id);
     subscription->covered_radius_m = std::min(subscription->covered_radius_m, loaded.radius_m());
-    if (!subscription->loading_feed_ids.empty() || !feeds_.covers_all_shards()) continue;
-    has_loaded = true;
-    subscription->is_resumable = true;
-    subscription->has_large_query = false;
-    subscription->is_for_sync = false;
-    subscription->notify_load_change();
+    has_loaded |= try_finish_loading(*subscription);
   }
   return has_loaded;
+}
+
+bool Subscriptions::try_finish_loading(Subscription& subscription) {
+  if (!subscription.loading_feed_ids.empty() || !feeds_.covers_all_shards()) return false;
+  subscription.is_resumable = true;
+  subscription.has_large_query = false;
+  subscription.is_for_sync = false;
+  subscription.notify_load_change();
+  return true;
 }
 
 bool Subscriptions::apply_lagging_scenes(Feed& feed, const internal::FeedUpdate& update) {
@@ -159,6 +163,10 @@ void Subscriptions::on_feed_closed(uint64_t feed_id) {
     std::erase(subscription->loading_feed_ids, feed_id);
     std::erase(subscription->lagging_feed_ids, feed_id);
   }
+}
+
+void Subscriptions::on_shards_excluded() {
+  for (const auto& [id, subscription] : subscriptions_) try_finish_loading(*subscription);
 }
 
 SubscriptionPtr Subscriptions::create_subscription(const Tube& tube, uint32_t member_limit) {

@@ -99,8 +99,11 @@ class Subscriptions {
   void reopen_subscription(Feed& feed, uint64_t id);
   void on_shard_released(uint64_t feed_id);
   void on_feed_closed(uint64_t feed_id);
+  void on_shards_excluded();
 
  private:
+  // Returns false if `subscription` still awaits a feed.
+  bool try_finish_loading(Subscription& subscription);
   bool apply_lagging_scenes(Feed& feed, const internal::FeedUpdate& update);
   SubscriptionPtr create_subscription(const Tube& tube, uint32_t member_limit);
   void close_subscription(Subscription& subscription);

@@ -130,7 +130,7 @@ void PlayerViewer::await_landing() {
 
 bool PlayerViewer::is_ready_to_land(const FocusView& view) const {
   return view.is_assembled() && view.is_settled() &&
-         (!view.has_focus() || context_.feeds.is_complete());
+         (!view.has_focus() || context_.feeds.is_current());
 }
 
 // Until the player's shard has reached the barrier, an acknowledged write of their own subspace
@@ -200,7 +200,8 @@ void PlayerViewer::suspend_view() {
 void PlayerViewer::update_prepared_landing() {
   if (!prepared_ || !prepared_->on_assembled) return;
   prepared_->view->refresh(make_request(prepared_->clock, host_.get_log_time()));
-  if (is_ready_to_land(*prepared_->view))
+  // A sync is refused rather than landed in an incomplete view.
+  if (is_ready_to_land(*prepared_->view) && !context_.feeds.has_hidden_vessels())
     prepared_->tasks.post(std::exchange(prepared_->on_assembled, nullptr));
 }
 
@@ -318,8 +319,9 @@ PlayerViewer::OutputPlan PlayerViewer::plan_output(UniverseTime time) {
 v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_current) const {
   if (!view_->has_focus() && focus_.centre_case() == v1::Focus::CENTRE_NOT_SET)
     return v1::VIEW_STATUS_NO_FOCUS;
-  if ((view_->has_focus() && !context_.feeds.is_complete()) || !view_->is_covered() ||
-      update_log_time_ >= view_->get_low_watermark_deadline()) {
+  // A focus that seems absent may be hidden.
+  if ((view_->has_focus() ? !context_.feeds.is_complete() : context_.feeds.has_hidden_vessels()) ||
+      !view_->is_covered() || update_log_time_ >= view_->get_low_watermark_deadline()) {
     return v1::VIEW_STATUS_INCOMPLETE;
   }
   // A view that withholds changes may keep its status for a moment, but not gain it: NO_FOCUS would

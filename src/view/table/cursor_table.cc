@@ -88,16 +88,23 @@ void CursorTable::advance_all_rows() {
       [this](RowIndex index) { select_version(index); });
 }
 
+Timeline::Selection CursorTable::find_selection(const Row& row) const {
+  const FeedSet& feeds = context_.feeds;
+  // The first test keeps a live row from loading its vessel.
+  if (feeds.has_hidden_vessels() && feeds.is_hidden(row.vessel->id))
+    return {.is_exact = owner_.can_omit_hidden_vessels(), .next_stamp = kEndOfTime};
+  const ClusterTime low_watermark = feeds.get_low_watermark();
+  if (row.head != nullptr && row.head->stamp <= time_ &&
+      is_below_low_watermark(*row.head, low_watermark))
+    return {.is_exact = true, .version = row.head, .next_stamp = kEndOfTime};
+  return row.vessel->timeline.select_version(time_, low_watermark);
+}
+
 void CursorTable::select_version(RowIndex index) {
   Row& row = rows_[index];
   if (std::exchange(row.is_muted, false)) find_observation(row).is_muted = false;
   const bool was_dormant = row.state == RowState::kDormant;
-  const ClusterTime low_watermark = context_.feeds.get_low_watermark();
-  const Timeline::Selection selection =
-      row.head != nullptr && row.head->stamp <= time_ &&
-              is_below_low_watermark(*row.head, low_watermark)
-          ? Timeline::Selection{.is_exact = true, .version = row.head, .next_stamp = kEndOfTime}
-          : row.vessel->timeline.select_version(time_, low_watermark);
+  const Timeline::Selection selection = find_selection(row);
   set_state(row, selection.is_exact ? RowState::kKnown : RowState::kMissing);
   row.change_time = selection.next_stamp;
   if (row.change_time <= time_) {
@@ -114,7 +121,7 @@ void CursorTable::select_version(RowIndex index) {
   }
   if (row.is_blocked || !selection.is_exact) add_to_event_list(index);
 
-  // Only cleanup takes a version away, or leaves an older keyframe in its place.
+  // Only cleanup or an outage takes a version away. Cleanup may leave an older keyframe.
   const HeldVersion* next = selection.version;
   if (selection.is_exact && next != row.version &&
       (next == nullptr || !row.version || next->sequence > row.version->sequence)) {

@@ -40,6 +40,8 @@ class CursorTable final : private VesselObserver {
     virtual void on_due_earlier() = 0;
     // It must not add rows. `previous` may be null.
     virtual void on_version_changed(RowIndex row, const HeldVersion* previous) = 0;
+    // Whether the row of a hidden vessel is known and has no version. Otherwise it is missing.
+    virtual bool can_omit_hidden_vessels() const { return false; }
   };
 
   enum class RowState : uint8_t {
@@ -138,6 +140,7 @@ class CursorTable final : private VesselObserver {
   // Returns true if further updates would change nothing until the row advances.
   bool schedule_write(RowIndex index, const ReportedWrite& write);
   HeldVessel::Observation& find_observation(const Row& row) const;
+  Timeline::Selection find_selection(const Row& row) const;
   void select_version(RowIndex index);
   void set_state(Row& row, RowState state);
   void revise_row(RowIndex index);

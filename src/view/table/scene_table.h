@@ -117,6 +117,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
 
   void on_due_earlier() override { notify_viewers(); }
   void on_version_changed(RowIndex row, const HeldVersion* previous) override;
+  bool can_omit_hidden_vessels() const override { return true; }
 
   void notify_viewers();
   void add_new_members();

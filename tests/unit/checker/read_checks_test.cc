@@ -141,6 +141,14 @@ TEST_P(CheckerTest, LandingReflectsWritesAcknowledgedBeforeLogin) {
   expect_violations({"complete-view"}, {get_launch(), update});
 }
 
+TEST_P(CheckerTest, IncompleteLandingMayLackVesselsButHoldsNoOutdatedVersion) {
+  const TestVersion other = launch_vessel(8, 100);
+  const TestVersion update = update_vessel(2, 1500, 5);
+  log_in(2, 2000);
+  receive_landing(2, {is_faulty() ? get_launch() : update}, "status: VIEW_STATUS_INCOMPLETE");
+  expect_violations({"complete-view"}, {get_launch(), update, other});
+}
+
 TEST_P(CheckerTest, LandingReflectsWritesAcknowledgedBeforeWarpEnd) {
   const std::string clock = "clock { start_time: 2000 rate: 10 stop_time: 102000 }";
   log_in(2, 2000);

@@ -102,7 +102,9 @@ void TestGroup::request_read(int id) {
   nodes_[id].pending_reads[(*this)[id].request_read()] = get_commit_index();
 }
 
-bool TestGroup::reconfigure(int id) { return (*this)[id].reconfigure(placement_, /*placement_version=*/0, get_time(id)); }
+bool TestGroup::reconfigure(int id) {
+  return (*this)[id].reconfigure(placement_, /*placement_version=*/0, get_time(id));
+}
 
 void TestGroup::suspend_voter(int id, int voter) {
   (*this)[id].suspend_voter(NodeId(voter), get_time(id));

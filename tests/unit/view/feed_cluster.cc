@@ -23,10 +23,11 @@ struct FeedCluster::ScriptedReplica final : ServingReplica {
     for (const auto& intent : log[applied_count - 1].intents) time = std::min(time, intent.second);
     return time;
   }
-  std::vector<VesselId> list_intents() const override {
-    std::vector<VesselId> vessels;
-    for (const auto& intent : log[applied_count - 1].intents) vessels.push_back(intent.first);
-    return vessels;
+  std::vector<VesselIntent> list_intents() const override {
+    std::vector<VesselIntent> intents;
+    for (const auto& [vessel, time] : log[applied_count - 1].intents)
+      intents.push_back({vessel, time});
+    return intents;
   }
   void pass_read_barrier(Callback<void(bool)> on_done) override {
     barriers.push_back(std::move(on_done));
