@@ -151,6 +151,7 @@ void Pilot::send_update(MonotonicTime time) {
       [this, time, ship, stamp = flight_.get_motion().epoch,
        subspace = client.get_subspace()](const v1::Reply& reply) {
         session_.record_update_reply(reply, time);
+        if (is_server_failure(reply)) schedule_update_retry(stamp);
         if (reply.write().sequence() == 0) return;
         const MonotonicTime now = session_.get_time();
         session_.publish_update(ship, {reply.write().sequence(), stamp, now, subspace});
@@ -162,6 +163,16 @@ void Pilot::send_update(MonotonicTime time) {
         focus_site_index_.reset();
         land_at_focus(now);
       });
+}
+
+// An idle bot's write gap would otherwise last until its next activity, whatever the cluster does.
+void Pilot::schedule_update_retry(UniverseTime stamp) {
+  if (stamp != flight_.get_motion().epoch) return;
+  schedule_when_ready(session_.get_time() + kControlRetryDelay, [this, stamp](MonotonicTime time) {
+    if (stamp != flight_.get_motion().epoch || is_burning()) return;
+    flight_.coast_to(session_.get_client().get_stamp());
+    send_update(time);
+  });
 }
 
 void Pilot::toggle_focus(MonotonicTime time) {

@@ -68,6 +68,8 @@ class Pilot {
   void schedule_update(MonotonicTime time);
   void advance_flight(MonotonicTime time);
   void send_update(MonotonicTime time);
+  // Sends the current state, unless an update has followed the failed one with `stamp`.
+  void schedule_update_retry(UniverseTime stamp);
 
   Session& session_;
   Flight flight_;
