@@ -135,11 +135,6 @@ void ShardHistory::set_log_time(ClusterTime time) {
   history_->maintenance_->raise_detail_cutoff(get_options().get_detail_cutoff(time));
 }
 
-void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
-  recent_.heads.prefetch_slots(vessels);
-  HeadTable::prefetch_heads(vessels, [this](VesselId) { return &recent_.heads; });
-}
-
 void ShardHistory::append(VersionPtr version) {
   if (version->sequence == 1) created_bytes_ += kNewVesselBytes;
   const size_t old_tube_count = closed_tubes_.size();

@@ -36,8 +36,9 @@ class ShardHistory {
   VersionPtr find_head(VesselId vessel) const { return recent_.heads.find_head(vessel); }
   // The same without an atomic operation, but the result is valid only until the next write.
   VersionPtr borrow_head(VesselId vessel) const { return recent_.heads.borrow_head(vessel); }
-  // Loads into the CPU cache what find_head() and append() read for `vessels`.
-  void prefetch_heads(std::span<const VesselId> vessels) const;
+  void prefetch_head(VesselId vessel, PrefetchStage stage) const {
+    recent_.heads.prefetch_head(vessel, stage);
+  }
   uint64_t get_live_vessel_count() const { return recent_.heads.get_live_vessel_count(); }
   // Zero for a new shard.
   UniverseTime get_cleanup_floor() const { return cleanup_floor_; }

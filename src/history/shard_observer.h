@@ -1,8 +1,7 @@
 #pragma once
 
-#include <span>
-
 #include "common/ids.h"
+#include "common/prefetch_pipeline.h"
 #include "model/version.h"
 
 namespace subspace {
@@ -21,8 +20,8 @@ class ShardObserver {
   virtual void on_shard_opened(ShardId shard, ReadableShard& replica) = 0;
   virtual void on_shard_closed(ShardId shard) = 0;
 
-  // A hint that these vessels are about to be written.
-  virtual void prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> /*vessels*/) const {}
+  // A hint that `vessel` is about to be written.
+  virtual void prefetch_vessel(VesselId /*vessel*/, PrefetchStage /*stage*/) const {}
   // `version` has just become its vessel's head. For an update, `previous` is the former head;
   // otherwise it is null.
   virtual void on_version_appended(ShardId shard, const VersionPtr& version,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 #include <utility>
 
 #include "common/prefetch.h"
@@ -42,15 +43,10 @@ struct GridCells {
 
 }  // namespace
 
-void BandTable::prefetch_addresses(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) addresses_.prefetch(vessel);
-}
-
-void BandTable::prefetch_bands(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) {
-    if (const Address* address = addresses_.find(vessel))
-      prefetch_object(&shells_[address->shell_index].bands[address->row_index]);
-  }
+void BandTable::prefetch_band(VesselId vessel, PrefetchStage stage) const {
+  if (stage == 0) return addresses_.prefetch(vessel);
+  if (const Address* address = stage == 1 ? addresses_.find(vessel) : nullptr)
+    prefetch_object(&shells_[address->shell_index].bands[address->row_index]);
 }
 
 void BandTable::extend_band(VesselId vessel, const OrbitBand& band) {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "common/hash_map.h"
 #include "common/id_map.h"
+#include "common/prefetch_pipeline.h"
 #include "index/orbit_band.h"
 
 namespace subspace {
@@ -18,9 +18,7 @@ class BandTable {
 
   size_t get_size() const { return addresses_.get_size(); }
 
-  // The first waits for no load, and the second for those of the first.
-  void prefetch_addresses(std::span<const VesselId> vessels) const;
-  void prefetch_bands(std::span<const VesselId> vessels) const;
+  void prefetch_band(VesselId vessel, PrefetchStage stage) const;
 
   // Inserts `vessel` if it is absent.
   void extend_band(VesselId vessel, const OrbitBand& band);

@@ -22,9 +22,7 @@ HeadIndex::HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_v
 
 HeadIndex::~HeadIndex() = default;
 
-void HeadIndex::prefetch_vessels(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) active_->prefetch_vessel(vessel);
-}
+void HeadIndex::prefetch_vessel(VesselId vessel) const { active_->prefetch_vessel(vessel); }
 
 void HeadIndex::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
   active_->replace_vessel(vessel, tubes);

@@ -25,8 +25,8 @@ class HeadIndex {
   HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_vessel_limit = 16384);
   ~HeadIndex();
 
-  // Overlaps the first cache misses of replacing each.
-  void prefetch_vessels(std::span<const VesselId> vessels) const;
+  // Covers the first cache miss of replace_vessel().
+  void prefetch_vessel(VesselId vessel) const;
   // Inserts `vessel`, or replaces all its tubes.
   void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
   void erase_vessel(VesselId vessel) { replace_vessel(vessel, {}); }

@@ -80,12 +80,9 @@ void FeedServer::on_shard_closed(ShardId shard) {
   components_->context.replicas.remove_replica(shard);
 }
 
-void FeedServer::prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> vessels) const {
-  const FeedServerContext& context = components_->context;
-  context.members.prefetch_slots(vessels);
-  context.matcher.prefetch_indexes(vessels);
-  context.matcher.prefetch_vessels(vessels);
-  context.members.prefetch_members(vessels);
+void FeedServer::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
+  components_->context.members.prefetch_member(vessel, stage);
+  components_->context.matcher.prefetch_vessel(vessel, stage);
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,

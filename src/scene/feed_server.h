@@ -18,7 +18,7 @@ class FeedServer final : public ShardObserver, private PeerHandler {
 
   void on_shard_opened(ShardId shard, ReadableShard& replica) override;
   void on_shard_closed(ShardId shard) override;
-  void prefetch_vessels(ShardId shard, std::span<const VesselId> vessels) const override;
+  void prefetch_vessel(VesselId vessel, PrefetchStage stage) const override;
   void on_version_appended(ShardId shard, const VersionPtr& version,
                            const VersionFields* previous) override;
   void on_entry_applied(ShardId shard) override;

@@ -1,17 +1,16 @@
 #include "shard/shard.h"
 
-#include <absl/container/inlined_vector.h>
+#include <array>
 
 #include "common/log.h"
 #include "common/overloaded.h"
-#include "common/prefetch.h"
+#include "common/prefetch_pipeline.h"
 #include "shard/requests/replies.h"
 
 namespace subspace {
 namespace {
 
 constexpr int64_t kSessionSweepIntervalMs = 10'000;
-constexpr size_t kBatchSize = HeadTable::kPrefetchBatchSize;
 
 }  // namespace
 
@@ -76,45 +75,36 @@ void Shard::start(History& history, ClusterTime time) {
   clocks_.rebuild_index();
 }
 
+// Half of an update's time would be cache misses on its player and its vessel.
 Status Shard::apply_entry(ClusterTime time, std::span<const std::string_view> commands) {
   advance_time(time);
-  while (!commands.empty()) {
-    const size_t count = std::min(commands.size(), kBatchSize);
-    SUBSPACE_RETURN_IF_ERROR(apply_batch(commands.first(count)));
-    commands = commands.subspan(count);
-  }
-  return absl::OkStatus();
-}
-
-// Most of an update's time is cache misses on its vessel, which a batch takes in parallel.
-Status Shard::apply_batch(std::span<const std::string_view> commands) {
   struct DecodedUpdate {
     Origin origin;
     UpdateCommand command;
     bool is_update = false;
   };
-  absl::InlinedVector<DecodedUpdate, kBatchSize> updates(commands.size());
-  absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
-  absl::InlinedVector<PlayerId, kBatchSize> pilots;
-  for (size_t index = 0; index < commands.size(); ++index) {
-    auto& [origin, command, is_update] = updates[index];
-    is_update = decode_update_command(commands[index], origin, command);
-    if (!is_update) continue;
-    updated_vessels.push_back(command.update.vessel);
-    if (pilots.empty() || pilots.back() != command.player) pilots.push_back(command.player);
-  }
-  players_.prefetch_players(pilots);
-  if (!updated_vessels.empty()) vessel_table_.prefetch_vessels(updated_vessels);
-  for (size_t index = 0; index < commands.size(); ++index) {
-    if (updates[index].is_update) {
+  constexpr PrefetchStage kStageCount = HeadTable::kPrefetchStageCount;
+  // A ring of the commands that are in the pipeline.
+  std::array<DecodedUpdate, kStageCount + 1> updates;
+  const auto prefetch = [&](size_t index, PrefetchStage stage) {
+    auto& [origin, command, is_update] = updates[index % updates.size()];
+    if (stage == 0) is_update = decode_update_command(commands[index], origin, command);
+    if (!is_update) return;
+    players_.prefetch_player(command.player, stage);
+    vessel_table_.prefetch_vessel(command.update.vessel, stage);
+  };
+  Status status;
+  run_prefetch_pipeline<kStageCount>(commands.size(), prefetch, [&](size_t index) {
+    if (!status.ok()) return;
+    if (auto& [origin, command, is_update] = updates[index % updates.size()]; is_update) {
       select_rules(commands[index]);
-      admission_.admit_update(updates[index].origin, updates[index].command);
+      admission_.admit_update(origin, command);
     } else {
-      SUBSPACE_RETURN_IF_ERROR(apply_command(commands[index]));
+      status = apply_command(commands[index]);
     }
     if (mailboxes_.has_received_message()) apply_received_messages();
-  }
-  return absl::OkStatus();
+  });
+  return status;
 }
 
 void Shard::select_rules(std::string_view encoded_command) {

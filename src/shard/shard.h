@@ -59,7 +59,6 @@ class Shard {
   void select_rules(std::string_view encoded_command);
   void change_settings(const SetSettingsCommand& command);
   void advance_time(ClusterTime time);
-  Status apply_batch(std::span<const std::string_view> commands);
   Status apply_command(std::string_view encoded);
   void apply_received_messages();
   void answer_owner_clock_query(OwnerClockQuery query);

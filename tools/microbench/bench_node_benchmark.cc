@@ -9,6 +9,7 @@
 
 #include "bench/vessels.h"
 #include "feed/flow_control.h"
+#include "feed/lag_bounds.h"
 #include "scene/feed_server.h"
 #include "shard/records/payload_patch.h"
 #include "shard/shard.h"
@@ -21,14 +22,14 @@ namespace subspace::bench {
 namespace {
 
 constexpr uint32_t kShardCount = 24;
-// Half of the gateways have a feed from this node.
-constexpr uint32_t kGatewaysPerFeed = 2;
+// A third of the gateways have a feed from this node.
+constexpr uint32_t kGatewaysPerFeed = 3;
 constexpr NodeId kLocalNode{1'000'000};
-constexpr Milliseconds kRoundInterval = 8ms;
+constexpr Milliseconds kRoundInterval = 4ms;
 constexpr int64_t kRoundsPerSecond = 1s / kRoundInterval;
 constexpr int64_t kCheckpointIntervalS = 20;
-// Every second round.
-constexpr int kOpenedSceneCount = 7;
+// Every 16 ms.
+constexpr int kOpenedSceneCount = 4;
 
 struct Replica final : ServingReplica {
   ClusterTime get_resolved_time() const override { return shard->get_context().now; }
@@ -122,7 +123,7 @@ class DataNode {
     measure_cpu("apply", [&] {
       for (Replica& replica : replicas_) apply_commands(replica);
     });
-    if (round_ % 2 == 0) {
+    if (round_ % (lag::kFeedRequestInterval / kRoundInterval) == 0) {
       for (int count = 0; count < kOpenedSceneCount; ++count)
         reopen_scene(scenes_[random_.draw_index(scenes_.size())]);
       measure_cpu("feeds", [&] { gateways_.send_requests(); });
@@ -279,7 +280,7 @@ class DataNode {
   int64_t round_ = 0;
   std::string payload_ = std::string(128, 'x');
   std::deque<Pilot> pilots_;
-  std::array<std::vector<Pilot*>, 1024> due_pilots_;
+  std::array<std::vector<Pilot*>, 2048> due_pilots_;
   std::vector<Scene> scenes_;
   uint64_t last_scene_id_ = 0;
   std::map<std::string, double> cpu_seconds_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <absl/container/inlined_vector.h>
-
 #include "common/prefetch.h"
 #include "history/heads/trajectory_end_checks.h"
 #include "history/reads/range_collector.h"
@@ -83,29 +81,18 @@ VersionPtr HeadTable::borrow_head(VesselId vessel) const {
   return {VersionPtr(), active->versions.get_last().get()};
 }
 
-void HeadTable::prefetch_slots(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) active_.prefetch(vessel);
-}
-
-// Each pass follows one pointer of every vessel, so that the cache misses of a pass overlap.
-void HeadTable::prefetch_heads(std::span<const VesselId> vessels,
-                               absl::FunctionRef<const HeadTable*(VesselId)> find_table) {
-  absl::InlinedVector<const ActiveVessel*, kPrefetchBatchSize> found;
-  for (const VesselId vessel : vessels) {
-    const HeadTable* table = find_table(vessel);
-    if (const ActiveVessel* active = table != nullptr ? table->find_active(vessel) : nullptr) {
-      prefetch_bytes(active, sizeof(ActiveVessel));
-      found.push_back(active);
-    }
-  }
-  for (const ActiveVessel* active : found) {
-    prefetch_shared(active->versions.get_last());
+void HeadTable::prefetch_head(VesselId vessel, PrefetchStage stage) const {
+  if (stage == 0) return active_.prefetch(vessel);
+  const ActiveVessel* active = stage < kPrefetchStageCount ? find_active(vessel) : nullptr;
+  if (active == nullptr) return;
+  if (stage == 1) return prefetch_object(active);
+  const VersionPtr& head = active->versions.get_last();
+  if (stage == 2) {
+    prefetch_shared(head);
     active->versions.prefetch_buffer();
-  }
-  for (const ActiveVessel* active : found) {
-    const Version& head = *active->versions.get_last();
-    prefetch_object(head.attributes.get());
-    prefetch_bytes(head.payload.data(), head.payload.size());
+  } else {
+    prefetch_object(head->attributes.get());
+    prefetch_bytes(head->payload.data(), head->payload.size());
   }
 }
 

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
-#include <absl/functional/function_ref.h>
 
 #include "common/hash_map.h"
 #include "common/id_map.h"
+#include "common/prefetch_pipeline.h"
 #include "common/slot.h"
 #include "history/heads/packed_head.h"
 #include "history/heads/version_run.h"
@@ -46,7 +46,7 @@ struct RecentVersions {
 // has been removed.
 class HeadTable {
  public:
-  static constexpr size_t kPrefetchBatchSize = 32;
+  static constexpr PrefetchStage kPrefetchStageCount = 4;
 
   explicit HeadTable(const SolarSystem& system) : system_(system) {}
   // The copy may be used on another thread.
@@ -62,11 +62,8 @@ class HeadTable {
 
   VersionPtr find_head(VesselId vessel) const;
   VersionPtr borrow_head(VesselId vessel) const;
-  // Precedes prefetch_heads(), and waits for no load.
-  void prefetch_slots(std::span<const VesselId> vessels) const;
-  // `find_table` may return null.
-  static void prefetch_heads(std::span<const VesselId> vessels,
-                             absl::FunctionRef<const HeadTable*(VesselId)> find_table);
+  // Covers what find_head() and append_update() access.
+  void prefetch_head(VesselId vessel, PrefetchStage stage) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;
   // Appends the members that `query` selects and that the stored memberships may lack, in order,

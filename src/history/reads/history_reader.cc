@@ -13,6 +13,12 @@
 #include "model/definition_frame.h"
 
 namespace subspace {
+namespace {
+
+// Covers the heads, and an observer's list of five feeds.
+constexpr PrefetchStage kUpdateStageCount = 6;
+
+}  // namespace
 
 // A batch of queries on its way between the loop and the read queue.
 struct HistoryReader::VersionBatch {
@@ -58,8 +64,8 @@ HistoryReader::HistoryReader(EventLoop& loop, KeyValueStore& store, const SolarS
     const HeadTable* heads = find_heads(vessel);
     return heads ? heads->get_current_tubes(vessel) : std::vector<Tube>();
   };
-  const auto prefetch_tubes = [find_heads](std::span<const VesselId> vessels) {
-    HeadTable::prefetch_heads(vessels, find_heads);
+  const auto prefetch_tubes = [find_heads](VesselId vessel, PrefetchStage stage) {
+    if (const HeadTable* heads = find_heads(vessel)) heads->prefetch_head(vessel, stage);
   };
   tube_index_ = std::make_unique<TubeIndex>(loop, system, shard_count, get_current_tubes,
                                             prefetch_tubes, std::move(writer_.rebuild_index));
@@ -71,22 +77,20 @@ void HistoryReader::apply_batch(ChangeBatch& batch) {
   detail_cutoff_ = batch.store_state.detail_cutoff;
   tube_index_->set_store_state(batch.store_state);
   std::string_view payloads = batch.payloads;
-  size_t index = 0;
-  const auto apply_updates = [&](size_t end) {
-    while (index < end) {
-      ReadableShard* shard = batch.updates[index].shard;
-      const size_t first = index++;
-      while (index < std::min(end, first + HeadTable::kPrefetchBatchSize) &&
-             batch.updates[index].shard == shard)
-        ++index;
-      shard->append_updates(std::span(batch.updates).subspan(first, index - first), payloads);
-    }
+  auto change = batch.changes.begin();
+  const auto apply_changes = [&](size_t update_count) {
+    for (; change != batch.changes.end() && change->update_count == update_count; ++change)
+      change->apply();
   };
-  for (ChangeBatch::Change& change : batch.changes) {
-    apply_updates(change.update_count);
-    change.apply();
-  }
-  apply_updates(batch.updates.size());
+  // A copy is valid from before the change that attaches it until after its last update.
+  const auto prefetch = [&](size_t index, PrefetchStage stage) {
+    batch.updates[index].shard->prefetch_vessel(batch.updates[index].vessel, stage);
+  };
+  run_prefetch_pipeline<kUpdateStageCount>(batch.updates.size(), prefetch, [&](size_t index) {
+    apply_changes(index);
+    batch.updates[index].shard->append_update(batch.updates[index], payloads);
+  });
+  apply_changes(batch.updates.size());
 }
 
 void HistoryReader::attach_shard(std::unique_ptr<ReadableShard> shard,

@@ -1,7 +1,5 @@
 #include "history/reads/readable_shard.h"
 
-#include <array>
-
 #include "history/reads/history_reader.h"
 #include "history/tubes/tube_index.h"
 #include "model/version_difference.h"
@@ -66,35 +64,27 @@ void ReadableShard::append_version(const VersionPtr& version) {
     reader_.observer_->on_version_appended(id_, version, old_head ? &previous : nullptr);
 }
 
-void ReadableShard::append_updates(std::span<const QueuedUpdate> updates,
-                                   std::string_view& payloads) {
-  std::array<VesselId, HeadTable::kPrefetchBatchSize> buffer;
-  const auto vessels = std::span(buffer).first(updates.size());
-  std::ranges::transform(updates, vessels.begin(), &QueuedUpdate::vessel);
-  HeadTable& heads = recent_.heads;
-  TubeIndex& tube_index = *reader_.tube_index_;
-  heads.prefetch_slots(vessels);
-  tube_index.get_stale_vessels().prefetch_addresses(vessels);
-  HeadTable::prefetch_heads(vessels, [&heads](VesselId) { return &heads; });
-  tube_index.get_stale_vessels().prefetch_bands(vessels);
-  if (is_serving_) reader_.observer_->prefetch_vessels(id_, vessels);
+void ReadableShard::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
+  recent_.heads.prefetch_head(vessel, stage);
+  reader_.tube_index_->get_stale_vessels().prefetch_band(vessel, stage);
+  if (is_serving_) reader_.observer_->prefetch_vessel(vessel, stage);
+}
 
-  for (const QueuedUpdate& update : updates) {
-    const std::string_view payload = payloads.substr(0, update.payload_size);
-    payloads.remove_prefix(update.payload_size);
-    // The head is overwritten in place.
-    const VersionPtr old_head = heads.borrow_head(update.vessel);
-    VersionFields previous = get_version_fields(*old_head);
-    previous.payload = previous_payload_.assign(previous.payload);
-    const HeadTable::AppendedUpdate appended =
-        heads.append_fitted_update({.vessel = update.vessel,
-                                    .motion = update.motion,
-                                    .attitude = update.attitude,
-                                    .payload = payload},
-                                   update.tubes);
-    if (appended.have_tubes_changed) tube_index.mark_stale(*appended.head);
-    if (is_serving_) reader_.observer_->on_version_appended(id_, appended.head, &previous);
-  }
+void ReadableShard::append_update(const QueuedUpdate& update, std::string_view& payloads) {
+  const std::string_view payload = payloads.substr(0, update.payload_size);
+  payloads.remove_prefix(update.payload_size);
+  // The head is overwritten in place.
+  const VersionPtr old_head = recent_.heads.borrow_head(update.vessel);
+  VersionFields previous = get_version_fields(*old_head);
+  previous.payload = previous_payload_.assign(previous.payload);
+  const HeadTable::AppendedUpdate appended =
+      recent_.heads.append_fitted_update({.vessel = update.vessel,
+                                          .motion = update.motion,
+                                          .attitude = update.attitude,
+                                          .payload = payload},
+                                         update.tubes);
+  if (appended.have_tubes_changed) reader_.tube_index_->mark_stale(*appended.head);
+  if (is_serving_) reader_.observer_->on_version_appended(id_, appended.head, &previous);
 }
 
 }  // namespace subspace

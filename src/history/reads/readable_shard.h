@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -53,8 +52,9 @@ class ReadableShard {
   // Ends an entry.
   void set_progress(ClusterTime resolved_time, std::vector<VesselIntent> intents);
   void append_version(const VersionPtr& version);
-  // Removes their payloads from the start of `payloads`.
-  void append_updates(std::span<const QueuedUpdate> updates, std::string_view& payloads);
+  void prefetch_vessel(VesselId vessel, PrefetchStage stage) const;
+  // Removes its payload from the start of `payloads`.
+  void append_update(const QueuedUpdate& update, std::string_view& payloads);
 
   HistoryReader& reader_;
   const ShardId id_;

@@ -17,6 +17,7 @@ constexpr size_t kMaxIdleStaleCount = 16384;
 // A refresh, with its share of later merges, costs about as much as scanning this many bands.
 constexpr size_t kBandScansPerRefresh = 2048;
 constexpr Duration kRefreshInterval = 100ms;
+constexpr PrefetchStage kRefreshStageCount = 4;
 
 constexpr Duration kBatchDelay = 500us;
 constexpr size_t kMaxBatchSize = 6;
@@ -204,10 +205,13 @@ bool TubeIndex::refresh_for_query(std::vector<VesselId> vessels) {
     vessels.resize(limit);
     resume_timer_.start(0ms);
   }
-  stale_vessels_.prefetch_addresses(vessels);
-  prefetch_tubes_(vessels);
-  heads_.prefetch_vessels(vessels);
-  for (const VesselId vessel : vessels) refresh_vessel(vessel);
+  const auto prefetch = [&](size_t index, PrefetchStage stage) {
+    stale_vessels_.prefetch_band(vessels[index], stage);
+    prefetch_tubes_(vessels[index], stage);
+    if (stage == 0) heads_.prefetch_vessel(vessels[index]);
+  };
+  run_prefetch_pipeline<kRefreshStageCount>(vessels.size(), prefetch,
+                                            [&](size_t index) { refresh_vessel(vessels[index]); });
   return yield_count_ == 0;
 }
 

@@ -18,8 +18,8 @@ namespace subspace {
 class TubeIndex {
  public:
   using TubeSource = Callback<std::vector<Tube>(VesselId)>;
-  // A hint that the TubeSource is about to be called for these vessels.
-  using TubePrefetcher = Callback<void(std::span<const VesselId>)>;
+  // A hint that the TubeSource is about to be called for a vessel.
+  using TubePrefetcher = Callback<void(VesselId, PrefetchStage)>;
   using ContactCallback = Callback<void(StatusOr<SceneContacts>)>;
 
   // Asks for a rebuild of the closed tubes, unless PastState::rebuild_count has changed.

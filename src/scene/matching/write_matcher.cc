@@ -105,14 +105,17 @@ void WriteMatcher::remove_scene(uint64_t key) {
   index_.erase_scene(key);
 }
 
-void WriteMatcher::prefetch_indexes(std::span<const VesselId> vessels) const {
-  for (const VesselId id : vessels) vessels_[get_vessel_shard(id).value].prefetch(id);
-  deferred_vessels_.prefetch_addresses(vessels);
+void WriteMatcher::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
+  if (stage > 1) return;
+  const auto& shard_vessels = vessels_[get_vessel_shard(vessel).value];
+  stage == 0 ? shard_vessels.prefetch(vessel) : shard_vessels.prefetch_value(vessel);
+  deferred_vessels_.prefetch_band(vessel, stage);
 }
 
 void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
-  for (const VesselId id : vessels) vessels_[get_vessel_shard(id).value].prefetch_value(id);
-  deferred_vessels_.prefetch_bands(vessels);
+  for (const PrefetchStage stage : {0, 1}) {
+    for (const VesselId vessel : vessels) prefetch_vessel(vessel, stage);
+  }
 }
 
 void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
@@ -172,7 +175,6 @@ std::vector<VesselId> WriteMatcher::list_deferred_vessels(
 
 void WriteMatcher::match_deferred_writes(std::span<const uint64_t> scene_keys,
                                          std::span<const VesselId> vessels) {
-  prefetch_indexes(vessels);
   prefetch_vessels(vessels);
   for (const uint64_t key : scene_keys) {
     Scene& scene = scenes_.at(key);
@@ -307,7 +309,6 @@ bool WriteMatcher::match_batch(MonotonicTime end_time) {
       if (count > 0 && loop_.get_time() >= end_time) return false;
       const auto upcoming =
           std::span(batch).subspan(index, std::min(kMatchesPerStep, batch.size() - index));
-      prefetch_indexes(upcoming);
       prefetch_vessels(upcoming);
     }
     auto& shard_vessels = vessels_[get_vessel_shard(batch[index]).value];

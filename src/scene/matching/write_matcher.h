@@ -29,9 +29,7 @@ class WriteMatcher {
   void set_scene_radius(uint64_t key, double radius_m);
   void remove_scene(uint64_t key);
 
-  // The first waits for no load, and the second for those of the first.
-  void prefetch_indexes(std::span<const VesselId> vessels) const;
-  void prefetch_vessels(std::span<const VesselId> vessels) const;
+  void prefetch_vessel(VesselId vessel, PrefetchStage stage) const;
   void add_write(const Version& version, ClusterTime log_time);
   // At least the vessels whose deferred updates meet one of the scenes.
   std::vector<VesselId> list_deferred_vessels(std::span<const uint64_t> scene_keys) const;
@@ -83,6 +81,7 @@ class WriteMatcher {
   static constexpr size_t kBatchCount = 32;
 
   ShardId get_vessel_shard(VesselId id) const { return get_shard(get_slot(id), vessels_.size()); }
+  void prefetch_vessels(std::span<const VesselId> vessels) const;
   void enqueue_vessel(VesselId id, const Motion& motion);
   bool defer_write(ActiveVessel& vessel, const Version& version) const;
   std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,

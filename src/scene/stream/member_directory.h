@@ -1,8 +1,7 @@
 #pragma once
 
-#include <span>
-
 #include "common/id_map.h"
+#include "common/prefetch_pipeline.h"
 #include "scene/stream/member.h"
 
 namespace subspace {
@@ -20,9 +19,8 @@ class MemberDirectory {
     return first != nullptr ? *first : nullptr;
   }
 
-  // The first waits for no load, and the second for those of the first.
-  void prefetch_slots(std::span<const VesselId> vessels) const;
-  void prefetch_members(std::span<const VesselId> vessels) const;
+  // Each stage after the first covers one more member of the list.
+  void prefetch_member(VesselId vessel, PrefetchStage stage) const;
 
  private:
   IdMap<VesselId, Member*> first_members_;

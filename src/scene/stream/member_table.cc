@@ -49,7 +49,7 @@ void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
 
 void MemberTable::prefetch_memberships(std::span<const VesselId> vessels) const {
   prefetch_slots(vessels);
-  context_.members.prefetch_slots(vessels);
+  for (const VesselId vessel : vessels) context_.members.prefetch_member(vessel, 0);
   for (const VesselId vessel : vessels) prefetch_object(find_entry(vessel));
   for (const VesselId vessel : vessels) {
     if (const Member* member = find_entry(vessel)) member->prefetch_memberships();

@@ -34,19 +34,16 @@ Account& PlayerTables::create_account(PlayerId player, Account account) {
   return accounts.get_mutable(player) = std::move(account);
 }
 
-// Each pass follows one pointer of every player, so that the cache misses of a pass overlap.
-void PlayerTables::prefetch_players(std::span<const PlayerId> players) const {
-  for (const PlayerId player : players) {
+void PlayerTables::prefetch_player(PlayerId player, PrefetchStage stage) const {
+  if (stage == 0) {
     sessions.prefetch_record(player);
     accounts.prefetch_record(player);
-  }
-  for (const PlayerId player : players) {
+  } else if (stage == 1) {
+    prefetch_bytes(accounts.find(player), sizeof(Account::clock) + sizeof(Account::min_stamp));
+  } else if (stage == 2) {
     sessions.prefetch_large_record(player);
-    accounts.prefetch_large_record(player);
-  }
-  for (const PlayerId player : players) {
-    if (const SessionState* session = sessions.find(player))
-      prefetch_object(session->past_clocks.data());
+  } else if (const SessionState* session = sessions.find(player)) {
+    prefetch_object(session->past_clocks.data());
   }
 }
 

@@ -3,9 +3,9 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 #include <vector>
 
+#include "common/prefetch_pipeline.h"
 #include "shard/accounts/account.h"
 #include "shard/accounts/former_clients.h"
 #include "shard/accounts/rate_limiter.h"
@@ -98,8 +98,8 @@ struct PlayerTables {
   bool is_idle(PlayerId player) const;
   // `player` has no account. The new one inherits what erased_accounts holds for it.
   Account& create_account(PlayerId player, Account account);
-  // Loads into the CPU cache what the updates of `players` read.
-  void prefetch_players(std::span<const PlayerId> players) const;
+  // Covers what an update of `player` accesses.
+  void prefetch_player(PlayerId player, PrefetchStage stage) const;
 
   RecordMap<PlayerId, Account> accounts;
   RecordMap<PlayerId, SessionState> sessions;

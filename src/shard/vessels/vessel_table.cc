@@ -72,12 +72,12 @@ VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, Version
   return snapshot;
 }
 
-void VesselTable::prefetch_vessels(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) {
+void VesselTable::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
+  if (stage == 0) {
     controls_.prefetch_control(vessel);
     owner_subspaces_.prefetch_record(vessel);
   }
-  history_.prefetch_heads(vessels);
+  history_.prefetch_head(vessel, stage);
 }
 
 VesselId VesselTable::allocate_vessel_id(Slot slot) {

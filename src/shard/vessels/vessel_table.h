@@ -22,8 +22,8 @@ class VesselTable {
   }
   VesselSnapshot read_vessel(VesselId vessel, PlayerId actor, VersionPtr head) const;
   VersionPtr borrow_head(VesselId vessel) const { return history_.borrow_head(vessel); }
-  // Loads into the CPU cache what read_vessel() reads for `vessels`.
-  void prefetch_vessels(std::span<const VesselId> vessels) const;
+  // Covers what an update of `vessel` accesses.
+  void prefetch_vessel(VesselId vessel, PrefetchStage stage) const;
 
   // The serial follows log time, so an id does not tell a player in the past how many vessels have
   // been launched in their future.

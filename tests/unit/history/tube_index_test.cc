@@ -23,7 +23,7 @@ TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeetAndStatesIfThe
         const Version& head = heads[vessel.value - 1];
         return make_current_tubes(system, head, {.head_start = head.stamp});
       },
-      [](std::span<const VesselId>) {}, [](uint64_t, const Status&) {});
+      [](VesselId, PrefetchStage) {}, [](uint64_t, const Status&) {});
   const PastIndex past(node.machine.get_loop(), system, node.machine.get_file_system(), {});
   index.set_store_state(
       {.past = {past.get_snapshot()}, .position_tolerance_m = node.options.position_tolerance_m});
