@@ -166,6 +166,41 @@ std::optional<Deviation> bound_deviation(const SolarSystem& system, const Motion
   return bound && is_within(*bound, limit) ? bound : std::nullopt;
 }
 
+// Both Kepler positions stay within kMaxReach of the radius around the sample's position. Gravity
+// is taken as constant there, and its gradient bounds the error.
+std::optional<double> bound_brief_distance(const SolarSystem& system, const CoastSample& sample,
+                                           const Motion& motion, UniverseTime end) {
+  constexpr double kMaxReach = 0.1;
+  // Above 2 / (1 - kMaxReach)^3, and so also a bound on gravity relative to that at the radius.
+  constexpr double kGradientFactor = 2.8;
+  constexpr double kMaxErrorM = 5;
+  const auto& [origin, origin_velocity] = sample.state;
+  const StateVector state = get_written_state(motion);
+  const double gap_s = to_seconds(motion.epoch - sample.time);
+  const double step_s = to_seconds(end - motion.epoch);
+  const double total_s = gap_s + step_s;
+
+  const double radius = norm(origin);
+  const double gravity_per_metre = system.get_body(motion.body).mu / (radius * radius * radius);
+  const double gradient = kGradientFactor * gravity_per_metre;
+  const double sample_reach =
+      (sum_magnitudes(origin_velocity) + gradient * radius * total_s) * total_s;
+  const double motion_reach =
+      sum_magnitudes(state.position - origin) +
+      (sum_magnitudes(state.velocity) + gradient * radius * step_s) * step_s;
+  const double error_m =
+      gradient * (sample_reach * total_s * total_s + motion_reach * step_s * step_s) / 2;
+  if (!(std::max(sample_reach, motion_reach) <= kMaxReach * radius && error_m <= kMaxErrorM))
+    return std::nullopt;
+
+  const Vector3 velocity_gain = origin * (-gravity_per_metre * gap_s);
+  const Vector3 offset = state.position - origin - (origin_velocity + velocity_gain * 0.5) * gap_s;
+  const Vector3 end_offset = offset + (state.velocity - origin_velocity - velocity_gain) * step_s;
+  // The norm of a linear function is largest at one end of the step.
+  return std::sqrt(std::max(dot(offset, offset), dot(end_offset, end_offset))) +
+         sum_magnitudes(to_vector(motion.thrust_um_s2, 1e-6)) * step_s * step_s / 2 + error_m;
+}
+
 // Both Kepler positions stay within kMaxReach of the radius around the earlier written position.
 // Gravity is taken as constant there, and its gradient bounds the error.
 bool prove_brief_deviation(const SolarSystem& system, const Motion& earlier, const Motion& later,

@@ -1,5 +1,7 @@
 #include "history/heads/trajectory_end_checks.h"
 
+#include "orbit/written_state.h"
+
 namespace subspace {
 namespace {
 
@@ -14,10 +16,13 @@ double compute_norm(const std::array<int64_t, 3>& components) {
 bool may_escape(const SolarSystem& system, const Motion& motion) {
   const Body& body = system.get_body(motion.body);
   if (motion.is_landed || !body.has_parent()) return false;
-  const double speed = compute_norm(motion.velocity_um_s) * 1e-6;
-  const double energy = speed * speed / 2 - body.mu / (compute_norm(motion.position_mm) * 1e-3);
+  const auto [position, velocity] = get_written_state(motion);
   constexpr double kRoundingMargin = 0.99;
-  return energy * body.sphere_of_influence_m * kRoundingMargin >= -body.mu;
+  const double limit_m = body.sphere_of_influence_m * kRoundingMargin;
+  // v^2 / 2 - mu / r >= -mu / limit_m, without a root or a division.
+  const double left = dot(velocity, velocity) / 2 * limit_m + body.mu;
+  const double right = body.mu * limit_m;
+  return left * left * dot(position, position) >= right * right;
 }
 
 bool has_trajectory_end_before(const SolarSystem& system, const Motion& motion, UniverseTime time) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "history/archive/deviation.h"
 #include "history/heads/trajectory_end_checks.h"
 #include "index/tube_format.h"
 #include "orbit/propagation.h"
@@ -19,6 +18,9 @@ constexpr double kMaxRoundingErrorM = 2000;
 // meets it. So a vessel that stays landed keeps a narrow tube, whatever it does before and after.
 constexpr Milliseconds kMinParkedDuration = 10min;
 constexpr double kMaxParkedRadiusM = 10;
+// A power of two.
+constexpr Milliseconds kSampleInterval = 2048ms;
+constexpr Milliseconds kMaxSampledGap = 1s;
 
 bool is_parked(const Tube& tube) {
   return tube.reference.is_landed && tube.interval.end - tube.interval.start >= kMinParkedDuration;
@@ -28,16 +30,39 @@ bool has_tubes(const Version& version) {
   return !version.is_removal() && !version.attributes->is_docked();
 }
 
-bool try_extend_tube(const SolarSystem& system, Tube& tube, const Tube& segment) {
+// The updates of a burn share one solution of Kepler's equation for each kSampleInterval. Its time
+// follows from the stamp, so the result is the same whether or not `sample` held it.
+std::optional<double> bound_distance_by_sample(const SolarSystem& system, const Motion& reference,
+                                               const Tube& segment, CoastSample& sample) {
+  const Motion& motion = segment.reference;
+  const UniverseTime time(motion.epoch.value & -kSampleInterval.count());
+  const bool has_thrust = reference.thrust_um_s2 != std::array<int32_t, 3>{};
+  if (motion.is_landed || reference.is_landed || motion.body != reference.body ||
+      segment.interval.start < motion.epoch ||
+      segment.interval.end - motion.epoch > kMaxSampledGap ||
+      time - reference.epoch <= (has_thrust ? kThrustDuration : 0ms)) {
+    return std::nullopt;
+  }
+  if (sample.time != time) sample = {time, propagate_without_thrust(system, reference, time)};
+  return bound_brief_distance(system, sample, motion, segment.interval.end);
+}
+
+bool try_extend_tube(const SolarSystem& system, Tube& tube, const Tube& segment,
+                     CoastSample& sample) {
   if (tube.interval.end != segment.interval.start) return false;
   const double max_radius_m =
       is_parked(tube) || is_parked(segment) ? kMaxParkedRadiusM : kMaxRadiusM;
   if (is_parked(segment) && tube.radius_m > max_radius_m) return false;
-  const std::optional<Deviation> deviation =
-      bound_deviation(system, segment.reference, tube.reference, segment.interval,
-                      {max_radius_m, std::numeric_limits<double>::infinity()});
-  if (!deviation) return false;
-  tube.radius_m = std::max(tube.radius_m, std::ceil(deviation->position_m + segment.radius_m));
+  std::optional<double> distance_m =
+      bound_distance_by_sample(system, tube.reference, segment, sample);
+  if (!distance_m || *distance_m > max_radius_m) {
+    const std::optional<Deviation> deviation =
+        bound_deviation(system, segment.reference, tube.reference, segment.interval,
+                        {max_radius_m, std::numeric_limits<double>::infinity()});
+    if (!deviation) return false;
+    distance_m = deviation->position_m;
+  }
+  tube.radius_m = std::max(tube.radius_m, std::ceil(*distance_m + segment.radius_m));
   tube.interval.end = segment.interval.end;
   return true;
 }
@@ -81,6 +106,7 @@ void close_open_tube(const SolarSystem& system, VesselId vessel, TubeState& stat
                      std::vector<IndexEntry>& closed_tubes) {
   if (state.open_tube) closed_tubes.push_back({vessel, round_tube(system, *state.open_tube)});
   state.open_tube.reset();
+  state.reference_sample = {};
 }
 
 }  // namespace
@@ -96,10 +122,14 @@ bool advance_tubes(const SolarSystem& system, const Version& head, const Version
   return true;
 }
 
-void end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
+bool end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
                      TubeState& state, std::vector<IndexEntry>& closed_tubes) {
+  bool has_new_tube = false;
   const auto cover_segment = [&](const Tube& segment) {
-    if (state.open_tube && try_extend_tube(system, *state.open_tube, segment)) return;
+    if (state.open_tube &&
+        try_extend_tube(system, *state.open_tube, segment, state.reference_sample))
+      return;
+    has_new_tube = true;
     close_open_tube(system, head.vessel, state, closed_tubes);
     state.open_tube = segment;
   };
@@ -113,6 +143,7 @@ void end_head_motion(const SolarSystem& system, const Version& head, UniverseTim
     }
   }
   state.head_start = stamp;
+  return has_new_tube;
 }
 
 std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "history/archive/deviation.h"
 #include "index/index_entry.h"
 #include "model/version.h"
 
@@ -15,6 +16,8 @@ struct TubeState {
   UniverseTime head_start;
   // Grows over superseded motions until it would become too wide.
   std::optional<Tube> open_tube;
+  // A cache, which no result depends on: a recent state of the reference of `open_tube`.
+  CoastSample reference_sample;
 };
 
 // Accounts for `successor` superseding `head`, and appends any tubes that this closes to
@@ -22,8 +25,9 @@ struct TubeState {
 bool advance_tubes(const SolarSystem& system, const Version& head, const Version& successor,
                    TubeState& state, std::vector<IndexEntry>& closed_tubes);
 
-// The same for a successor at `stamp` that has another motion and is no removal.
-void end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
+// The same for a successor at `stamp` that has another motion and is no removal. Returns whether
+// the open tube has been replaced.
+bool end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
                      TubeState& state, std::vector<IndexEntry>& closed_tubes);
 
 // The tubes that are not closed.

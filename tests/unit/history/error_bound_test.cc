@@ -75,6 +75,35 @@ TEST_F(ErrorBoundTest, BriefProofFailsJustBelowTheActualDeviation) {
   EXPECT_GT(proof_count, 8000);
 }
 
+TEST_F(ErrorBoundTest, BriefDistanceIsATightUpperBound) {
+  int bound_count = 0;
+  for (int round = 0; round < 10000; ++round) {
+    const Motion coast = generator.generate_orbit(round % 2 == 0 ? kEarth : kMoon, UniverseTime(0),
+                                                  generator.generate_fraction() * 0.7);
+    const UniverseTime sample_time(static_cast<int64_t>(generator.generate_below(10'000'000)));
+    const CoastSample sample{sample_time, propagate(system, coast, sample_time)};
+    Motion motion =
+        generator.continue_motion(coast, sample_time + Milliseconds(generator.generate_below(3000)),
+                                  generator.generate_vector(generator.generate_bool(0.5) ? 5 : 0));
+    motion.velocity_um_s[round % 3] += int64_t{1} << generator.generate_below(30);
+    motion.position_mm[round % 2] += int64_t{1} << generator.generate_below(26);
+    const TimeInterval interval{motion.epoch,
+                                motion.epoch + 1ms + Milliseconds(generator.generate_below(1000))};
+
+    const std::optional<double> bound = bound_brief_distance(system, sample, motion, interval.end);
+    if (!bound) continue;
+    ++bound_count;
+    double max_distance_m = 0;
+    for (const UniverseTime time : {interval.start, interval.end}) {
+      max_distance_m = std::max(max_distance_m, norm(propagate(system, coast, time).position -
+                                                     propagate(system, motion, time).position));
+    }
+    ASSERT_LE(max_distance_m, *bound) << round;
+    ASSERT_GE(max_distance_m, *bound - 20) << round;
+  }
+  EXPECT_GT(bound_count, 9000);
+}
+
 TEST_F(ErrorBoundTest, DeviationBoundsEverySample) {
   int long_bound_count = 0;
   for (int round = 0; round < 10000; ++round) {
@@ -170,7 +199,12 @@ TEST_F(ErrorBoundTest, FewTubesContainThePathAtEveryTime) {
     const Version version =
         std::exchange(head, generator.make_update(head, generator.generate_next_motion(head)));
     std::vector<IndexEntry> entries;
+    // A replica that has restarted has no sample.
+    TubeState loaded_state{state.head_start, state.open_tube};
+    advance_tubes(system, version, head, loaded_state, entries);
+    entries.clear();
     advance_tubes(system, version, head, state, entries);
+    ASSERT_EQ(state.open_tube, loaded_state.open_tube) << round;
     closed_count += entries.size();
     if (state.open_tube) entries.push_back({head.vessel, *state.open_tube});
     for (const UniverseTime time :
