@@ -23,11 +23,22 @@ void send_detach(PeerNetwork& network, Endpoint gateway, const link::Header& hea
   writer.send_frame();
 }
 
+AttachmentSet::AttachmentSet(PeerNetwork& network, const Shard& shard,
+                             const link::Progress& progress)
+    : network_(network), shard_(shard), progress_(progress) {
+  const PlayerTables& players = shard.get_players();
+  players.sessions.visit_records([&](PlayerId player, const SessionState& session) {
+    if (session.login)
+      population_.set_clock(session.login->login_id, players.accounts.get(player).clock);
+  });
+}
+
 void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
                                    const link::Attach& request) {
   Attachment attachment{{network_, gateway, Service::kShardClient, header}, progress_};
+  const link::FlatPopulation& population = population_.get_population();
   link::Attached snapshot{.progress = progress_,
-                          .population = {population_.begin(), population_.end()},
+                          .population = {population.begin(), population.end()},
                           .events = shard_.get_events(),
                           .latest_start = {shard_.get_reference().get_latest_start()},
                           .departure_times = shard_.get_clocks().get_departure_times()};
@@ -44,6 +55,7 @@ void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
   }
   attachment.writer.append_leader_message(std::move(snapshot));
   attachments_by_gateway_[header.gateway_id] = std::make_unique<Attachment>(std::move(attachment));
+  has_lost_claims_ = true;
 }
 
 Attachment* AttachmentSet::find_attachment(const link::Header& header) {
@@ -59,6 +71,7 @@ void AttachmentSet::detach_gateway(uint64_t gateway_id) {
   entry->second->writer.append_leader_message(link::Detach{});
   entry->second->writer.send_frame();
   attachments_by_gateway_.erase(entry);
+  has_lost_claims_ = true;
 }
 
 void AttachmentSet::detach_gateways_with_dropped_commands() {
@@ -74,6 +87,7 @@ void AttachmentSet::detach_all_gateways() {
 }
 
 void AttachmentSet::forget_node(NodeId node) {
+  has_lost_claims_ = true;
   for (auto entry = attachments_by_gateway_.begin(); entry != attachments_by_gateway_.end();) {
     entry = entry->second->writer.get_peer().node == node ? attachments_by_gateway_.erase(entry)
                                                           : entry + 1;
@@ -101,15 +115,18 @@ bool AttachmentSet::is_claimed(const Login& login) const {
          entry->second->claimed_login_ids.contains(login.login_id);
 }
 
-void AttachmentSet::publish_population(link::FlatPopulation population) {
-  link::PopulationChange change = link::compare_populations(population_, population);
+void AttachmentSet::release_claim(Attachment& attachment, uint64_t login_id) {
+  has_lost_claims_ |= attachment.claimed_login_ids.erase(login_id) > 0;
+}
+
+size_t AttachmentSet::publish_population() {
+  link::PopulationChange change = population_.update_counts(shard_.get_context().now);
   // A subspace that was entered and left between two reports must become a sync target too.
   for (const SubspaceId subspace : std::exchange(departed_subspaces_, {})) {
-    if (!population.contains(subspace)) change.counts[subspace] = 0;
+    if (!population_.get_population().contains(subspace)) change.counts[subspace] = 0;
   }
-  if (change.counts.empty()) return;
-  broadcast_message(std::move(change));
-  population_ = std::move(population);
+  if (!change.counts.empty()) broadcast_message(std::move(change));
+  return population_.get_login_count();
 }
 
 void AttachmentSet::send_frames(bool includes_idle_gateways) {
@@ -138,17 +155,22 @@ void AttachmentSet::on_login_granted(PlayerId player, const Login& login, const 
   grant.welcome.set_was_advanced(login.was_advanced);
   if (Attachment* attachment = append_message(login.origin, std::move(grant))) {
     attachment->claimed_login_ids.insert(login.login_id);
+  } else {
+    has_lost_claims_ = true;
   }
+  population_.set_clock(login.login_id, account.clock);
 }
 
 void AttachmentSet::on_connection_fenced(const Login& login, const v1::Error& error) {
   if (Attachment* attachment = append_message(login.origin, link::Fence{login.login_id, error})) {
     attachment->claimed_login_ids.erase(login.login_id);
   }
+  population_.erase_login(login.login_id);
 }
 
 void AttachmentSet::on_account_changed(const Login& login, const Account& account) {
   append_message(login.origin, make_player_state(login.login_id, account));
+  population_.set_clock(login.login_id, account.clock);
 }
 
 void AttachmentSet::on_chat_message(const v1::ChatMessage& message) {

@@ -5,7 +5,7 @@
 
 #include "shard/shard.h"
 #include "shard_link/link_frame.h"
-#include "shard_link/population.h"
+#include "shard_link/population_counter.h"
 
 namespace subspace {
 
@@ -23,8 +23,7 @@ struct Attachment {
 class AttachmentSet final : public ShardListener {
  public:
   // `progress` is the replica's position, which moves before an entry is applied.
-  AttachmentSet(PeerNetwork& network, const Shard& shard, const link::Progress& progress)
-      : network_(network), shard_(shard), progress_(progress) {}
+  AttachmentSet(PeerNetwork& network, const Shard& shard, const link::Progress& progress);
 
   // Replaces any earlier attachment of the gateway.
   void attach_gateway(Endpoint gateway, const link::Header& header, const link::Attach& request);
@@ -36,7 +35,11 @@ class AttachmentSet final : public ShardListener {
 
   void subscribe(Attachment& attachment, const link::Subscribe& request);
   bool is_claimed(const Login& login) const;
-  void publish_population(link::FlatPopulation population);
+  void release_claim(Attachment& attachment, uint64_t login_id);
+  // Whether some login may have become unclaimed since the previous call.
+  bool take_lost_claims() { return std::exchange(has_lost_claims_, false); }
+  // Returns the number of online players.
+  size_t publish_population();
   // The senders whose messages have been redacted since the previous call.
   std::set<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
 
@@ -66,8 +69,9 @@ class AttachmentSet final : public ShardListener {
   const Shard& shard_;
   const link::Progress& progress_;
   boost::container::flat_map<uint64_t, std::unique_ptr<Attachment>> attachments_by_gateway_;
-  link::FlatPopulation population_;
-  // Since population_ was published.
+  bool has_lost_claims_ = true;
+  PopulationCounter population_;
+  // Since the population was published.
   std::vector<SubspaceId> departed_subspaces_;
   std::set<PlayerId> redacted_senders_;
 };

@@ -92,7 +92,7 @@ bool ShardLeader::handle_message(Attachment& attachment, const link::GatewayMess
                                                      std::move(query));
                             },
                             [&](const link::ReleaseClaim& release) {
-                              attachment.claimed_login_ids.erase(release.login_id);
+                              attachments_.release_claim(attachment, release.login_id);
                             },
                             [&](const link::Subscribe& request) {
                               attachments_.subscribe(attachment, request);
@@ -144,7 +144,9 @@ void ShardLeader::propose_newer_settings() {
 }
 
 void ShardLeader::scan_logins() {
-  load_ = {login_monitor_.scan_logins(), proposals_.take_command_count() * kLoginScansPerSecond};
+  login_monitor_.end_unclaimed_logins();
+  load_ = {attachments_.publish_population(),
+           proposals_.take_command_count() * kLoginScansPerSecond};
   replica_.set_idle_interval(load_.player_count > 0 ? context_.options.idle_interval_with_players
                                                     : context_.options.idle_interval);
 }
