@@ -67,8 +67,9 @@ void set_thread_time_slice(Duration time_slice) {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void lower_thread_priority(int nice_increment) {
-  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + nice_increment);
+void lower_thread_priority() {
+  constexpr int kNiceIncrement = 5;
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
 }
 
 }  // namespace subspace

@@ -18,7 +18,7 @@ void set_affinity_of_other_threads(std::span<const int> cpus);
 
 // A thread that wakes preempts one with a longer time slice. Linux before 6.12 ignores the slice.
 void set_thread_time_slice(Duration time_slice);
-// Adds to the calling thread's nice value.
-void lower_thread_priority(int nice_increment);
+// For background work, which at a loop's priority takes half of that loop's CPU.
+void lower_thread_priority();
 
 }  // namespace subspace

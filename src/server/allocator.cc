@@ -8,6 +8,7 @@
 
 #include "admin/allocator_control.h"
 #include "net/thread_pool.h"
+#include "net/thread_scheduling.h"
 #include "server/huge_page_region.h"
 
 namespace subspace {
@@ -31,6 +32,7 @@ class ExtentHooks : public extent_hooks_t {
 
  private:
   [[noreturn]] void maintain_region() {
+    lower_thread_priority();
     for (uint64_t round = 1;; ++round) {
       region_->prefault_pages();
       if (round % (HugePageRegion::kReleaseDelay / kMaintenanceInterval) == 0)

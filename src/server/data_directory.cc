@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
+#include "net/thread_scheduling.h"
 #include "storage/damaged_files.h"
 #include "storage/rocksdb_store.h"
 
@@ -86,7 +87,8 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& confi
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(files));
   SUBSPACE_RETURN_IF_ERROR(record_node_id(config, topology.has_value()));
   RocksDbOptions options{.memory_bytes = config.store_memory_mib << 20,
-                         .compresses_keyframes = config.object_store.has_value()};
+                         .compresses_keyframes = config.object_store.has_value(),
+                         .prepare_flush_thread = lower_thread_priority};
   if (topology) {
     SUBSPACE_RETURN_IF_ERROR(check_cluster_name(config, *topology));
     SUBSPACE_RETURN_IF_ERROR(check_fixed_keys(config, *topology));

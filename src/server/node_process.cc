@@ -45,7 +45,6 @@ constexpr Duration kDamagedFileCheckInterval = 1min;
 constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
 constexpr Duration kBackgroundTimeSlice = 500us;
-constexpr int kBackgroundNiceIncrement = 5;
 constexpr Duration kStartupCheckInterval = 250ms;
 // Indexes are still being built for a few seconds after a node has become ready.
 constexpr int kReadyChecksAfterStartup = 20;
@@ -175,10 +174,8 @@ class NodeProcess final : private DescriptorHandler {
   Status schedule_threads() {
     loop_.run_in_background(
         BackgroundQueue::kLog, [] { set_thread_time_slice(kLogTimeSlice); }, nullptr);
-    // At the loop's priority, an index merge or a checkpoint takes half of a loop's CPU.
     for (const BackgroundQueue queue : {BackgroundQueue::kStore, BackgroundQueue::kMaintenance}) {
-      loop_.run_in_background(
-          queue, [] { lower_thread_priority(kBackgroundNiceIncrement); }, nullptr);
+      loop_.run_in_background(queue, [] { lower_thread_priority(); }, nullptr);
     }
     const bool is_pinned = config_.loop_cpu_index >= 0;
     const bool is_relay = config_.is_gateway_only && layout_.gateway_loop_count > 0;

@@ -448,7 +448,7 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& direct
   descriptors[static_cast<size_t>(Table::kDetail)].options.table_properties_collector_factories = {
       std::make_shared<MaxTimeCollectorFactory>()};
   rocksdb::DBOptions database_options = make_database_options(options, cache);
-  database_options.listeners = {database->write_gate};
+  database_options.listeners.push_back(database->write_gate);
   add_monitoring(database_options);
   rocksdb::DB* db = nullptr;
   SUBSPACE_RETURN_IF_ERROR(convert_status(

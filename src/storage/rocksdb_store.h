@@ -22,6 +22,8 @@ struct RocksDbOptions {
   bool replace_if_corrupt = false;
   // If set, an absent or empty directory counts as a corrupt store.
   bool must_exist = false;
+  // If set, each thread that flushes calls it once.
+  void (*prepare_flush_thread)() = nullptr;
 };
 
 // Creates the store if it does not exist. Fails if another process has it open, and with kDataLoss

@@ -1,14 +1,29 @@
 #include "storage/rocksdb_tuning.h"
 
 #include <random>
+#include <utility>
 
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
 
 namespace subspace {
 namespace {
+
+class FlushThreadPreparer final : public rocksdb::EventListener {
+ public:
+  explicit FlushThreadPreparer(void (*prepare_thread)()) : prepare_thread_(prepare_thread) {}
+
+  void OnFlushBegin(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*job*/) override {
+    thread_local bool is_prepared = false;
+    if (!std::exchange(is_prepared, true)) prepare_thread_();
+  }
+
+ private:
+  void (*prepare_thread_)();
+};
 
 // Each checkpoint cycle adds one file to each table. With equal triggers, all tables of all nodes
 // would be compacted within the same cycle.
@@ -18,10 +33,11 @@ int draw_compaction_trigger() {
 }
 
 // For a table in which few keys are overwritten in every cycle. The newest files are merged with
-// each other, and with the rest only once they have become as large.
+// each other, and with the rest only once they have become three times as large. With 60,000
+// players, the uncompressed heads of one compaction trigger are about as large as all the rest.
 void tune_for_overwrites(rocksdb::ColumnFamilyOptions& options) {
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.compaction_options_universal.max_size_amplification_percent = 100;
+  options.compaction_options_universal.max_size_amplification_percent = 300;
   options.target_file_size_base = 64 << 20;
 }
 
@@ -77,6 +93,8 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   options.max_background_compactions = limits.compaction_thread_count;
   options.max_file_opening_threads = 1;
   options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
+  if (limits.prepare_flush_thread != nullptr)
+    options.listeners.push_back(std::make_shared<FlushThreadPreparer>(limits.prepare_flush_thread));
   // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
   options.bytes_per_sync = 1 << 20;
   // Each change replaces the MANIFEST. An append would rewrite the block that records the last
@@ -93,6 +111,8 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
   rocksdb::ColumnFamilyOptions options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_block_options(table, cache)));
   options.write_buffer_size = limits.memory_bytes / 2;
+  // A cycle's flush may follow one that the memory budget has started, and must not stop writes.
+  options.max_write_buffer_number = 4;
   options.arena_block_size = 256 << 10;
   // Only the last level lives long enough to repay compression.
   options.compression = rocksdb::kNoCompression;
