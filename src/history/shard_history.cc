@@ -139,7 +139,7 @@ void ShardHistory::append(VersionPtr version) {
   if (version->sequence == 1) created_bytes_ += kNewVesselBytes;
   const size_t old_tube_count = closed_tubes_.size();
   recent_.heads.append(version, closed_tubes_);
-  record_write(*version, old_tube_count);
+  record_write(version->stamp, old_tube_count);
   const size_t byte_count =
       sizeof(Version) + version->payload.size() + version->attributes->get_encoded().size();
   publish_change(
@@ -150,12 +150,17 @@ void ShardHistory::append(VersionPtr version) {
 void ShardHistory::append_update(const VesselUpdate& update) {
   const size_t old_tube_count = closed_tubes_.size();
   const HeadTable::AppendedUpdate appended = recent_.heads.append_update(update, closed_tubes_);
-  record_write(*appended.head, old_tube_count);
-  if (copy_ != nullptr) changes_->push_update(*copy_, update, appended.tubes);
+  record_write(update.motion.epoch, old_tube_count);
+  if (appended.new_tubes != nullptr) {
+    publish_change([vessel = update.vessel, tubes = *appended.new_tubes](
+                       ReadableShard& copy) { copy.recent_.heads.set_tubes(vessel, tubes); },
+                   sizeof(TubeState));
+  }
+  if (copy_ != nullptr) changes_->push_update(*copy_, appended.update);
 }
 
-void ShardHistory::record_write(const Version& head, size_t old_tube_count) {
-  has_write_below_floor_ |= head.stamp < cleanup_floor_;
+void ShardHistory::record_write(UniverseTime stamp, size_t old_tube_count) {
+  has_write_below_floor_ |= stamp < cleanup_floor_;
   for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count))
     history_->closed_tubes_->add_tube(shard_, entry);
 }
@@ -215,10 +220,12 @@ bool ShardHistory::needs_checkpoint() const {
 
 Checkpoint ShardHistory::begin_checkpoint() {
   created_bytes_ = 0;
-  CapturedVessels vessels = recent_.begin_checkpoint();
-  publish_change([](ReadableShard& copy) { copy.recent_.begin_checkpoint(); });
+  const auto next_log = std::make_shared<UpdateLog>();
+  CapturedVessels vessels = recent_.begin_checkpoint(next_log);
+  publish_change([next_log](ReadableShard& copy) { copy.recent_.begin_checkpoint(next_log); });
   std::ranges::copy(std::exchange(captured_vessels_, {}), std::back_inserter(idle_candidates_));
-  std::ranges::transform(*vessels, std::back_inserter(captured_vessels_), &VesselChanges::vessel);
+  std::ranges::transform(vessels->vessels, std::back_inserter(captured_vessels_),
+                         &VesselChanges::vessel);
   // Replicas checkpoint at different entries, and the leader's keyframes replace the others' when
   // they move to the object store. So a checkpoint that spans a change between a limited and an
   // unlimited retention makes every version both a keyframe and detail.

@@ -37,7 +37,7 @@ class ShardHistory {
   // The same without an atomic operation, but the result is valid only until the next write.
   VersionPtr borrow_head(VesselId vessel) const { return recent_.heads.borrow_head(vessel); }
   void prefetch_head(VesselId vessel, PrefetchStage stage) const {
-    recent_.heads.prefetch_head(vessel, stage);
+    recent_.heads.prefetch_head(vessel, stage, HeadTable::User::kWriter);
   }
   uint64_t get_live_vessel_count() const { return recent_.heads.get_live_vessel_count(); }
   // Zero for a new shard.
@@ -96,7 +96,7 @@ class ShardHistory {
   void observe_retention();
   void finish_checkpoint(const ArchiveResult& result);
   void pack_idle_vessels();
-  void record_write(const Version& head, size_t old_tube_count);
+  void record_write(UniverseTime stamp, size_t old_tube_count);
 
   // Queues `change(ReadableShard&)` for the reader's copy, if it has a current one.
   template <typename Change>

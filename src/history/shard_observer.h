@@ -7,6 +7,7 @@
 namespace subspace {
 
 class ReadableShard;
+struct OrbitBand;
 struct VersionFields;
 
 // Follows the serving replicas of one HistoryReader, on its loop. During each call the reader's
@@ -23,9 +24,9 @@ class ShardObserver {
   // A hint that `vessel` is about to be written.
   virtual void prefetch_vessel(VesselId /*vessel*/, PrefetchStage /*stage*/) const {}
   // `version` has just become its vessel's head. For an update, `previous` is the former head;
-  // otherwise it is null.
+  // otherwise it is null. `band` is null, or the result of make_orbit_band() for `version`.
   virtual void on_version_appended(ShardId shard, const VersionPtr& version,
-                                   const VersionFields* previous) = 0;
+                                   const VersionFields* previous, const OrbitBand* band) = 0;
   // Ends every entry, empty ones included.
   virtual void on_entry_applied(ShardId shard) = 0;
 };

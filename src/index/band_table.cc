@@ -75,6 +75,11 @@ void BandTable::insert_vessel(VesselId vessel, const OrbitBand& band) {
   shell.vessels.push_back(vessel);
 }
 
+void BandTable::clear_band(VesselId vessel) {
+  const Address& address = *addresses_.find(vessel);
+  shells_[address.shell_index].bands[address.row_index] = {};
+}
+
 void BandTable::erase_vessel(VesselId vessel) {
   const Address address = *addresses_.find(vessel);
   auto& [bands, vessels, key] = shells_[address.shell_index];

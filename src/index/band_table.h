@@ -22,6 +22,9 @@ class BandTable {
 
   // Inserts `vessel` if it is absent.
   void extend_band(VesselId vessel, const OrbitBand& band);
+  // `vessel` is present. No query finds it until its band is extended again, which is cheaper than
+  // erasing and inserting it.
+  void clear_band(VesselId vessel);
   // `vessel` is present.
   void erase_vessel(VesselId vessel);
   // Successive calls cycle through the table, which must not be empty.

@@ -86,7 +86,7 @@ void FeedServer::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
-                                     const VersionFields* previous) {
+                                     const VersionFields* previous, const OrbitBand* band) {
   FeedServerContext& context = components_->context;
   context.write_log_time = context.replicas.find_replica(shard)->get_log_time();
   AppliedWrite write(shard, version, previous, context.write_log_time,
@@ -95,7 +95,7 @@ void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
        member = member->next) {
     member->table.add_write(*member, write);
   }
-  context.matcher.add_write(*version, context.write_log_time);
+  context.matcher.add_write(*version, context.write_log_time, band);
 }
 
 void FeedServer::on_entry_applied(ShardId shard) {

@@ -1,7 +1,9 @@
 #include "history/archive/shard_archive.h"
 
+#include <array>
 #include <set>
 
+#include "common/prefetch.h"
 #include "history/archive/vessel_archiver.h"
 #include "history/cold/definition_source.h"
 #include "history/cold/keyframe_source.h"
@@ -18,6 +20,8 @@ namespace {
 // Version 0.1.0 kept all tombstones in kHeads. Each load of a shard moves up to this many.
 constexpr size_t kMaxMigratedTombstoneCount = 65536;
 constexpr size_t kMaxFirstTubePageSize = 64;
+// Their updates take about 400 KiB of the cache in the reference workload.
+constexpr size_t kPrefetchedVesselCount = 48;
 
 std::string encode_summary(const ShardSummary& summary) {
   std::string bytes = begin_record();
@@ -115,6 +119,16 @@ StatusOr<std::map<VesselId, VesselRewrite>> plan_rewrites(ArchiveContext& contex
   return rewrites;
 }
 
+// Covers the first kPrefetchedVesselCount of `vessels`.
+void prefetch_versions(std::span<const VesselChanges> vessels) {
+  std::array<const PackedUpdate*, kPrefetchedVesselCount> updates{};
+  for (size_t index = 0; index < std::min(updates.size(), vessels.size()); ++index) {
+    prefetch_object(vessels[index].versions.get_last().get());
+    updates[index] = vessels[index].versions.get_last_packed_update();
+  }
+  prefetch_update_lists(updates);
+}
+
 // `changes` is null for a vessel that only has a rewrite.
 Status archive_vessel(ArchiveContext& context, VesselId vessel, const VesselRewrite& rewrite,
                       const VesselChanges* changes) {
@@ -161,7 +175,10 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   for (const auto& [host, visitors] : changes.former_visitors_by_host)
     rewrites[host].former_visitors = visitors;
   if (changes.runs_cleanup) SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
-  for (const VesselChanges& vessel_changes : *changes.vessels) {
+  const std::span<const VesselChanges> vessels = changes.vessels->vessels;
+  for (size_t index = 0; index < vessels.size(); ++index) {
+    if (index % kPrefetchedVesselCount == 0) prefetch_versions(vessels.subspan(index));
+    const VesselChanges& vessel_changes = vessels[index];
     const VesselId vessel = vessel_changes.vessel;
     const auto entry = rewrites.extract(vessel);
     const VesselRewrite rewrite = entry ? std::move(entry.mapped()) : VesselRewrite();

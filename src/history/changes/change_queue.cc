@@ -1,5 +1,6 @@
 #include "history/changes/change_queue.h"
 
+#include "common/prefetch.h"
 #include "history/reads/history_reader.h"
 
 namespace subspace {
@@ -20,15 +21,16 @@ Duration ChangeQueue::measure_delay() const {
   return loop_.get_time() - submitted_batches_[submitted_batches_.size() - unapplied_count].time;
 }
 
-void ChangeQueue::push_update(ReadableShard& shard, const VesselUpdate& update,
-                              const TubeState& tubes) {
+void ChangeQueue::push_update(ReadableShard& shard, const HeadUpdate& update) {
   if (batch_.updates.empty()) {
     batch_.updates.reserve(expected_update_count_);
-    batch_.payloads.reserve(expected_payload_bytes_);
+    batch_.patches.reserve(expected_patch_bytes_);
   }
-  batch_.updates.emplace_back(&shard, update.vessel, update.motion, update.attitude,
-                              update.payload.size(), tubes);
-  batch_.payloads.append(update.payload);
+  batch_.updates.emplace_back(&shard, update);
+  batch_.patches.append(update.step.patch);
+  // The reader's CPU, or none, has these lines.
+  if (const size_t index = batch_.updates.size() + 1; index < batch_.updates.capacity())
+    prefetch_object(batch_.updates.data() + index);
   schedule_flush();
 }
 
@@ -51,13 +53,13 @@ void ChangeQueue::flush_batch() {
   is_flush_posted_ = false;
   batch_.store_state = get_store_state_();
   const size_t byte_count = sizeof(ChangeBatch) + std::exchange(change_bytes_, 0) +
-                            std::span(batch_.updates).size_bytes() + batch_.payloads.size();
+                            std::span(batch_.updates).size_bytes() + batch_.patches.size();
   submitted_batches_.push_back({loop_.get_time(), byte_count});
   submitted_bytes_ += byte_count;
   ++submitted_count_;
   if (!batch_.updates.empty()) {
     expected_update_count_ = std::max(batch_.updates.size(), expected_update_count_ * 15 / 16);
-    expected_payload_bytes_ = std::max(batch_.payloads.size(), expected_payload_bytes_ * 15 / 16);
+    expected_patch_bytes_ = std::max(batch_.patches.size(), expected_patch_bytes_ * 15 / 16);
   }
   reader_scope_.submit([this, batch = std::exchange(batch_, {})]() mutable {
     reader_.apply_batch(batch);

@@ -6,23 +6,18 @@
 #include <vector>
 
 #include "common/task_scope.h"
+#include "history/heads/head_table.h"
 #include "history/reads/store_state.h"
-#include "history/tubes/tube_fitting.h"
-#include "model/vessel_update.h"
 
 namespace subspace {
 
 class HistoryReader;
 class ReadableShard;
 
-// An update with the tubes that the writer has fitted to it. Its payload is in the batch.
+// The patch of `update` is in the batch, and only the size of its view is valid.
 struct QueuedUpdate {
   ReadableShard* shard;
-  VesselId vessel;
-  Motion motion;
-  uint64_t attitude;
-  size_t payload_size;
-  TubeState tubes;
+  HeadUpdate update;
 };
 
 // What the writer of a node's history did in one iteration of its loop. It ends between entries.
@@ -35,7 +30,7 @@ struct ChangeBatch {
 
   // Updates are nearly all changes, so they take no allocation and share no pointer.
   std::vector<QueuedUpdate> updates;
-  std::string payloads;
+  std::string patches;
   std::vector<Change> changes;
   // As of the end of the batch.
   StoreState store_state;
@@ -55,7 +50,7 @@ class ChangeQueue {
   // For how long the oldest batch that the reader has not applied has waited.
   Duration measure_delay() const;
 
-  void push_update(ReadableShard& shard, const VesselUpdate& update, const TubeState& tubes);
+  void push_update(ReadableShard& shard, const HeadUpdate& update);
   // `apply` runs on the reader's loop, and keeps about `byte_count` bytes alive until then.
   void push_change(Task apply, size_t byte_count = 0);
   // Sends at least the store's state.
@@ -78,7 +73,7 @@ class ChangeQueue {
   size_t change_bytes_ = 0;
   // The largest of the recent batches.
   size_t expected_update_count_ = 0;
-  size_t expected_payload_bytes_ = 0;
+  size_t expected_patch_bytes_ = 0;
   bool is_flush_posted_ = false;
   // The newest batches, which include all that the reader has not applied, and their total size.
   std::deque<SubmittedBatch> submitted_batches_;

@@ -12,12 +12,12 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 8;
 
-// Includes the reference counts, which std::make_shared() puts before the object.
-template <typename Object>
-void prefetch_shared(const std::shared_ptr<Object>& pointer) {
+// From the reference counts, which std::make_shared() puts before the object, up to the fields of
+// events.
+void prefetch_version(const VersionPtr& version) {
   constexpr size_t kCountBytes = 8;
-  prefetch_bytes(reinterpret_cast<const char*>(pointer.get()) - kCountBytes,
-                 kCountBytes + sizeof(Object));
+  const char* start = reinterpret_cast<const char*>(version.get()) - kCountBytes;
+  prefetch_bytes(start, reinterpret_cast<const char*>(&version->actor) - start);
 }
 
 uint64_t get_serial(VesselId vessel) { return vessel.value << kSlotBits >> kSlotBits; }
@@ -36,6 +36,7 @@ HeadTable::HeadTable(const HeadTable& other)
       stored_removed_serial_(other.stored_removed_serial_),
       checkpoint_count_(other.checkpoint_count_),
       changed_vessels_(other.changed_vessels_),
+      log_(other.log_),
       captured_(other.captured_),
       listing_changes_(other.listing_changes_),
       live_vessel_count_(other.live_vessel_count_) {
@@ -81,19 +82,18 @@ VersionPtr HeadTable::borrow_head(VesselId vessel) const {
   return {VersionPtr(), active->versions.get_last().get()};
 }
 
-void HeadTable::prefetch_head(VesselId vessel, PrefetchStage stage) const {
+void HeadTable::prefetch_head(VesselId vessel, PrefetchStage stage, User user) const {
   if (stage == 0) return active_.prefetch(vessel);
   const ActiveVessel* active = stage < kPrefetchStageCount ? find_active(vessel) : nullptr;
   if (active == nullptr) return;
-  if (stage == 1) return prefetch_object(active);
-  const VersionPtr& head = active->versions.get_last();
-  if (stage == 2) {
-    prefetch_shared(head);
-    active->versions.prefetch_buffer();
-  } else {
-    prefetch_object(head->attributes.get());
-    prefetch_bytes(head->payload.data(), head->payload.size());
+  if (stage == 1) {
+    const size_t unread_bytes = user == User::kWriter ? 0 : sizeof(TubeState::reference_sample);
+    return prefetch_bytes(active, sizeof(ActiveVessel) - unread_bytes);
   }
+  const VersionPtr& head = active->versions.get_last();
+  if (stage == 2) return prefetch_version(head);
+  prefetch_bytes(head->payload.data(), head->payload.size());
+  if (user == User::kWriter) prefetch_object(head->attributes.get());
 }
 
 void HeadTable::record_removal(VesselId vessel) {
@@ -166,8 +166,9 @@ std::vector<VesselId> HeadTable::list_changed_vessels(const HeadTable& other) co
 
 const VesselChanges* HeadTable::find_captured(VesselId vessel) const {
   if (!captured_) return nullptr;
-  const auto changes = std::ranges::lower_bound(*captured_, vessel, {}, &VesselChanges::vessel);
-  return changes != captured_->end() && changes->vessel == vessel ? &*changes : nullptr;
+  const std::vector<VesselChanges>& vessels = captured_->vessels;
+  const auto changes = std::ranges::lower_bound(vessels, vessel, {}, &VesselChanges::vessel);
+  return changes != vessels.end() && changes->vessel == vessel ? &*changes : nullptr;
 }
 
 HeadTable::ActiveVessel* HeadTable::activate(VesselId vessel) {
@@ -175,9 +176,8 @@ HeadTable::ActiveVessel* HeadTable::activate(VesselId vessel) {
   std::optional<Head> head = find_packed(vessel);
   if (!head) return nullptr;
   packed_.erase(vessel);
-  return (active_[vessel] =
-              std::make_unique<ActiveVessel>(VersionRun(std::move(head->version)), head->tubes))
-      .get();
+  ActiveVessel active{.versions = VersionRun(std::move(head->version)), .tubes = head->tubes};
+  return (active_[vessel] = std::make_unique<ActiveVessel>(std::move(active))).get();
 }
 
 void HeadTable::record_listing_changes(const Version& version) {
@@ -226,28 +226,45 @@ HeadTable::AppendedUpdate HeadTable::append_update(const VesselUpdate& update,
   SUBSPACE_CHECK(active != nullptr);
   const Version& head = *active->versions.get_last();
   SUBSPACE_CHECK(can_supersede(head, update.motion.epoch) && !head.has_legs());
-  if (head.motion != update.motion)
-    end_head_motion(system_, head, update.motion.epoch, active->tubes, closed_tubes);
-  return replace_head(*active, update);
+  const bool has_new_motion = head.motion != update.motion;
+  const bool has_new_tube = has_new_motion && end_head_motion(system_, head, update.motion.epoch,
+                                                              active->tubes, closed_tubes);
+  AppendedUpdate appended{{.vessel = update.vessel,
+                           .step = active->versions.pack_last_version(update, *log_),
+                           .has_new_motion = has_new_motion,
+                           .may_add_listing = head.motion.body != update.motion.body ||
+                                              may_escape(system_, update.motion)},
+                          has_new_tube ? &active->tubes : nullptr};
+  if (const std::optional<Tube>& tube = active->tubes.open_tube) {
+    appended.update.tube_radius_m = tube->radius_m;
+    appended.update.tube_end = tube->interval.end;
+  }
+  replace_head(*active, appended.update);
+  return appended;
 }
 
-HeadTable::AppendedUpdate HeadTable::append_fitted_update(const VesselUpdate& update,
-                                                          const TubeState& tubes) {
+void HeadTable::set_tubes(VesselId vessel, const TubeState& tubes) {
+  activate(vessel)->tubes = tubes;
+}
+
+const VersionPtr& HeadTable::repeat_update(const HeadUpdate& update,
+                                           absl::FunctionRef<void(const Version&)> on_replacing) {
   ActiveVessel* active = activate(update.vessel);
   SUBSPACE_CHECK(active != nullptr);
-  active->tubes = tubes;
-  return replace_head(*active, update);
+  on_replacing(*active->versions.get_last());
+  if (update.has_new_motion) active->tubes.head_start = update.step.motion.epoch;
+  if (std::optional<Tube>& tube = active->tubes.open_tube) {
+    tube->radius_m = update.tube_radius_m;
+    tube->interval.end = update.tube_end;
+  }
+  replace_head(*active, update);
+  return active->versions.get_last();
 }
 
-HeadTable::AppendedUpdate HeadTable::replace_head(ActiveVessel& active,
-                                                  const VesselUpdate& update) {
-  const VersionPtr& head = active.versions.get_last();
-  const bool has_new_motion = head->motion != update.motion;
-  const bool has_new_body = head->motion.body != update.motion.body;
+void HeadTable::replace_head(ActiveVessel& active, const HeadUpdate& update) {
   mark_changed(update.vessel, active);
-  active.versions.append_update(update);
-  if (has_new_body || may_escape(system_, update.motion)) record_listing_changes(*head);
-  return {head, has_new_motion, active.tubes};
+  active.versions.append_update(update.step);
+  if (update.may_add_listing) record_listing_changes(*active.versions.get_last());
 }
 
 void HeadTable::mark_changed(VesselId vessel, ActiveVessel& active) {
@@ -261,32 +278,34 @@ void HeadTable::append_first_version(VersionPtr version) {
   SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal());
   record_listing_changes(*version);
   const TubeState tubes{.head_start = version->stamp};
-  active_[vessel] = std::make_unique<ActiveVessel>(VersionRun(std::move(version)), tubes,
-                                                   checkpoint_count_, /*is_new=*/true);
+  active_[vessel] =
+      std::make_unique<ActiveVessel>(VersionRun(std::move(version)), checkpoint_count_,
+                                     /*is_new=*/true, tubes);
   changed_vessels_.push_back(vessel);
   ++live_vessel_count_;
 }
 
-CapturedVessels HeadTable::begin_checkpoint() {
+CapturedVessels HeadTable::begin_checkpoint(std::shared_ptr<UpdateLog> next_log) {
   ++checkpoint_count_;
   std::vector<VesselId> captured_vessels = std::exchange(changed_vessels_, {});
   std::ranges::sort(captured_vessels);
 
-  auto changes = std::make_shared<std::vector<VesselChanges>>();
-  changes->reserve(captured_vessels.size());
+  auto captured = std::make_shared<CapturedHeads>();
+  captured->log = std::exchange(log_, std::move(next_log));
+  captured->vessels.reserve(captured_vessels.size());
   for (std::span<const VesselId> vessels = captured_vessels; !vessels.empty();
        vessels = vessels.subspan(1)) {
     if (vessels.size() > 3 * kPrefetchDistance) {
       active_.prefetch(vessels[3 * kPrefetchDistance]);
       prefetch_object(find_active(vessels[2 * kPrefetchDistance]));
-      prefetch_shared(find_active(vessels[kPrefetchDistance])->versions.get_last());
+      prefetch_version(find_active(vessels[kPrefetchDistance])->versions.get_last());
     }
     const VesselId vessel = vessels.front();
     ActiveVessel& active = **active_.find(vessel);
-    changes->push_back({vessel, active.versions.take_versions(),
-                        std::exchange(active.is_new, false), active.tubes});
+    captured->vessels.push_back({vessel, active.versions.take_versions(),
+                                 std::exchange(active.is_new, false), active.tubes});
   }
-  return captured_ = std::move(changes);
+  return captured_ = std::move(captured);
 }
 
 CapturedVessels HeadTable::finish_checkpoint() {

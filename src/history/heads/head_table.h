@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "common/hash_map.h"
 #include "common/id_map.h"
@@ -26,8 +27,25 @@ struct VesselChanges {
   TubeState tubes;
 };
 
-// Sorted by vessel.
-using CapturedVessels = std::shared_ptr<const std::vector<VesselChanges>>;
+// What a checkpoint stores.
+struct CapturedHeads {
+  // Sorted by vessel.
+  std::vector<VesselChanges> vessels;
+  // Their packed updates.
+  std::shared_ptr<const UpdateLog> log;
+};
+using CapturedVessels = std::shared_ptr<const CapturedHeads>;
+
+// All that a copy of a HeadTable needs to repeat an update without computing anything.
+struct HeadUpdate {
+  VesselId vessel;
+  UpdateStep step;
+  // Those of the open tube afterwards, if there is one.
+  double tube_radius_m = 0;
+  UniverseTime tube_end;
+  bool has_new_motion = false;
+  bool may_add_listing = false;
+};
 
 // What memory contributes to a VersionQuery.
 struct RecentVersions {
@@ -47,6 +65,8 @@ struct RecentVersions {
 class HeadTable {
  public:
   static constexpr PrefetchStage kPrefetchStageCount = 4;
+  // The writer of the original table also checks attributes and fits tubes.
+  enum class User { kWriter, kReader };
 
   explicit HeadTable(const SolarSystem& system) : system_(system) {}
   // The copy may be used on another thread.
@@ -62,8 +82,8 @@ class HeadTable {
 
   VersionPtr find_head(VesselId vessel) const;
   VersionPtr borrow_head(VesselId vessel) const;
-  // Covers what find_head() and append_update() access.
-  void prefetch_head(VesselId vessel, PrefetchStage stage) const;
+  // Covers what find_head() and an update access.
+  void prefetch_head(VesselId vessel, PrefetchStage stage, User user) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;
   // Appends the members that `query` selects and that the stored memberships may lack, in order,
@@ -80,16 +100,23 @@ class HeadTable {
   bool append(VersionPtr version, std::vector<IndexEntry>& closed_tubes);
 
   struct AppendedUpdate {
-    const VersionPtr& head;
-    bool have_tubes_changed;
-    const TubeState& tubes;
+    // It points into the update's payload.
+    HeadUpdate update;
+    // Null unless the open tube has been replaced.
+    const TubeState* new_tubes = nullptr;
   };
   AppendedUpdate append_update(const VesselUpdate& update, std::vector<IndexEntry>& closed_tubes);
-  // The same for a copy of the table, with the tubes that the original's call has returned.
-  AppendedUpdate append_fitted_update(const VesselUpdate& update, const TubeState& tubes);
 
-  // The captured versions stay readable here until finish_checkpoint().
-  CapturedVessels begin_checkpoint();
+  // A copy of the table takes each result of append_update() through these two, in this order.
+  void set_tubes(VesselId vessel, const TubeState& tubes);
+  // Calls `on_replacing` with the old head. Returns the new one, which is valid until the next
+  // write.
+  const VersionPtr& repeat_update(const HeadUpdate& update,
+                                  absl::FunctionRef<void(const Version&)> on_replacing);
+
+  // The captured versions stay readable here until finish_checkpoint(). `next_log` is empty. A copy
+  // of the table is given the same one as the original.
+  CapturedVessels begin_checkpoint(std::shared_ptr<UpdateLog> next_log);
   // Returns them, so that the caller can free them on another thread.
   CapturedVessels finish_checkpoint();
   // Nothing unless `vessel` is active, and unchanged since the last checkpoint but one began. The
@@ -101,11 +128,11 @@ class HeadTable {
   struct ActiveVessel {
     // From the head in the newest checkpoint on.
     VersionRun versions;
-    TubeState tubes;
     // The value of checkpoint_count_ at the last append.
     uint64_t change_checkpoint_count = 0;
     // True until a checkpoint captures the vessel.
     bool is_new = false;
+    TubeState tubes;
   };
 
   std::optional<Head> find_packed(VesselId vessel) const;
@@ -113,7 +140,7 @@ class HeadTable {
   // Null for an unknown vessel.
   ActiveVessel* activate(VesselId vessel);
   const VesselChanges* find_captured(VesselId vessel) const;
-  AppendedUpdate replace_head(ActiveVessel& active, const VesselUpdate& update);
+  void replace_head(ActiveVessel& active, const HeadUpdate& update);
   void append_first_version(VersionPtr version);
   void mark_changed(VesselId vessel, ActiveVessel& active);
   void record_removal(VesselId vessel);
@@ -132,6 +159,8 @@ class HeadTable {
   uint64_t checkpoint_count_ = 1;
   // Since the last begin_checkpoint().
   std::vector<VesselId> changed_vessels_;
+  // Only the original table appends to it.
+  std::shared_ptr<UpdateLog> log_ = std::make_shared<UpdateLog>();
   // Null unless a checkpoint is in flight.
   CapturedVessels captured_;
   // The checkpoint_count_ when may_add_listing() last held, until that version is stored.

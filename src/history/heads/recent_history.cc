@@ -10,9 +10,9 @@ std::shared_ptr<const std::string> RecentHistory::find_definition(std::string_vi
   return nullptr;
 }
 
-CapturedVessels RecentHistory::begin_checkpoint() {
+CapturedVessels RecentHistory::begin_checkpoint(std::shared_ptr<UpdateLog> next_log) {
   captured_definitions = std::exchange(new_definitions, {});
-  return heads.begin_checkpoint();
+  return heads.begin_checkpoint(std::move(next_log));
 }
 
 void RecentHistory::finish_checkpoint(EventLoop& loop,

@@ -19,7 +19,8 @@ struct RecentHistory {
   // Null unless the definition is still on its way to the store.
   std::shared_ptr<const std::string> find_definition(std::string_view hash) const;
 
-  CapturedVessels begin_checkpoint();
+  // As HeadTable::begin_checkpoint().
+  CapturedVessels begin_checkpoint(std::shared_ptr<UpdateLog> next_log);
   // Frees what the store now holds, in the background of `loop`.
   void finish_checkpoint(EventLoop& loop, std::shared_ptr<const RecordCache> new_record_cache);
 

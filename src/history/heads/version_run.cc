@@ -10,19 +10,6 @@ namespace subspace {
 namespace {
 
 constexpr size_t kWordBytes = 8;
-constexpr size_t kMaxPrefetchedBytes = 2048;
-
-// Follows the `patch_size` bytes of the payload that are between a prefix and a suffix of the
-// successor's payload.
-struct PackedUpdate {
-  uint64_t attitude = 0;
-  // The successor's epoch, position and velocity less these.
-  std::array<int32_t, 7> differences{};
-  std::array<int32_t, 3> thrust_um_s2{};
-  uint16_t prefix_size = 0;
-  uint16_t patch_size = 0;
-  uint16_t suffix_size = 0;
-};
 
 // In the order of PackedUpdate::differences.
 auto& get_component(auto& motion, size_t index) {
@@ -42,33 +29,28 @@ bool pack_motion(const Motion& motion, const Motion& next, PackedUpdate& packed)
   return !has_overflow && motion.body == next.body && motion.is_landed == next.is_landed;
 }
 
-Motion unpack_motion(const PackedUpdate& packed, Motion next) {
+void unpack_motion(const PackedUpdate& packed, const Motion& next, Motion& motion) {
 #pragma GCC unroll 7
   for (size_t index = 0; index < packed.differences.size(); ++index) {
-    get_component(next, index) -= packed.differences[index];
+    get_component(motion, index) = get_component(next, index) - packed.differences[index];
   }
-  next.thrust_um_s2 = packed.thrust_um_s2;
-  return next;
+  motion.thrust_um_s2 = packed.thrust_um_s2;
+  motion.body = next.body;
+  motion.is_landed = next.is_landed;
 }
 
 bool is_plain_update(const Version& version) {
   return !version.is_event() && version.stamp == version.motion.epoch &&
          version.actor == PlayerId() && version.cluster_time == ClusterTime() &&
-         version.partner == VesselId() && version.partner_sequence == 0 &&
-         version.payload.size() <= UINT16_MAX;
+         version.partner == VesselId() && version.partner_sequence == 0;
 }
 
-// Makes `version` an update that has the vessel, attributes and pair time of `neighbor`, which may
-// be the same object. The allocation of its payload is reused.
-void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
-                   const Motion& motion, uint64_t attitude, std::string_view payload) {
+// Makes `version` an update that has the vessel, payload, attributes and pair time of `neighbor`.
+// The allocation of its payload is reused.
+void assign_update(Version& version, const Version& neighbor) {
   version.vessel = neighbor.vessel;
-  version.sequence = sequence;
-  version.stamp = motion.epoch;
   version.write_kind = v1::WRITE_KIND_UPDATE;
-  version.motion = motion;
-  version.attitude = attitude;
-  version.payload = payload;
+  version.payload = neighbor.payload;
   version.attributes = neighbor.attributes;
   version.pair_time = neighbor.pair_time;
   version.actor = {};
@@ -77,12 +59,22 @@ void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
   version.partner_sequence = 0;
 }
 
+void patch_payload(std::string& payload, size_t prefix_size, size_t suffix_size,
+                   std::string_view patch) {
+  const size_t replaced_size = payload.size() - prefix_size - suffix_size;
+  if (replaced_size == patch.size()) {
+    patch.copy(&payload[prefix_size], patch.size());
+  } else {
+    payload.replace(prefix_size, replaced_size, patch);
+  }
+}
+
 }  // namespace
 
 class VersionRun::BackwardReader {
  public:
   explicit BackwardReader(const VersionRun& run)
-      : packed_updates_(run.packed_updates_), whole_versions_(run.whole_versions_) {}
+      : packed_update_(run.last_packed_update_), whole_versions_(run.whole_versions_) {}
 
   // `successor` is the run's last version, and then the result of the previous call.
   void read_predecessor(const Version& successor, Version& version) {
@@ -91,84 +83,81 @@ class VersionRun::BackwardReader {
       whole_versions_ = whole_versions_.first(whole_versions_.size() - 1);
       return;
     }
-    PackedUpdate update;
-    std::memcpy(&update, take_suffix(sizeof(update)).data(), sizeof(update));
-    assign_update(version, successor, successor.sequence - 1,
-                  unpack_motion(update, successor.motion), update.attitude, successor.payload);
-    version.payload.replace(update.prefix_size,
-                            successor.payload.size() - update.prefix_size - update.suffix_size,
-                            take_suffix(update.patch_size));
+    const PackedUpdate& update = *std::exchange(packed_update_, packed_update_->previous);
+    prefetch_object(packed_update_);
+    assign_update(version, successor);
+    version.sequence = successor.sequence - 1;
+    unpack_motion(update, successor.motion, version.motion);
+    version.stamp = version.motion.epoch;
+    version.attitude = update.attitude;
+    patch_payload(version.payload, update.prefix_size, update.suffix_size, update.get_patch());
   }
 
  private:
-  std::string_view take_suffix(size_t size) {
-    const std::string_view suffix = packed_updates_.substr(packed_updates_.size() - size);
-    packed_updates_.remove_suffix(size);
-    return suffix;
-  }
-
-  std::string_view packed_updates_;
+  const PackedUpdate* packed_update_;
   std::span<const VersionPtr> whole_versions_;
 };
 
 void VersionRun::append_version(VersionPtr version) {
-  if (last_->attributes != version->attributes || last_->pair_time != version->pair_time ||
-      !try_pack_last(version->motion, version->payload)) {
-    whole_versions_.push_back(std::move(last_));
-  }
-  last_ = std::move(version);
+  whole_versions_.push_back(std::exchange(last_, std::move(version)));
   mutable_last_ = nullptr;
 }
 
-void VersionRun::append_update(const VesselUpdate& update) {
-  if (!try_pack_last(update.motion, update.payload)) whole_versions_.push_back(last_);
-  std::shared_ptr<Version> successor;
+UpdateStep VersionRun::pack_last_version(const VesselUpdate& update, UpdateLog& log) const {
+  UpdateStep step{.motion = update.motion, .attitude = update.attitude, .patch = update.payload};
+  std::string_view old_patch = last_->payload;
+  PackedUpdate packed{last_packed_update_, last_->attitude};
+  if ((mutable_last_ == nullptr && !is_plain_update(*last_)) || old_patch.size() > UINT16_MAX ||
+      !pack_motion(last_->motion, update.motion, packed)) {
+    return step;
+  }
+  const size_t common_size = std::min(old_patch.size(), step.patch.size());
+  size_t prefix_size = 0;
+  size_t suffix_size = 0;
+  while (prefix_size + kWordBytes <= common_size &&
+         std::memcmp(&old_patch[prefix_size], &step.patch[prefix_size], kWordBytes) == 0) {
+    prefix_size += kWordBytes;
+  }
+  while (prefix_size + suffix_size + kWordBytes <= common_size &&
+         std::memcmp(&old_patch[old_patch.size() - suffix_size - kWordBytes],
+                     &step.patch[step.patch.size() - suffix_size - kWordBytes], kWordBytes) == 0) {
+    suffix_size += kWordBytes;
+  }
+  for (std::string_view* patch : {&old_patch, &step.patch}) {
+    patch->remove_prefix(prefix_size);
+    patch->remove_suffix(suffix_size);
+  }
+  step.prefix_size = packed.prefix_size = static_cast<uint16_t>(prefix_size);
+  step.suffix_size = packed.suffix_size = static_cast<uint16_t>(suffix_size);
+  packed.patch_size = static_cast<uint16_t>(old_patch.size());
+  step.predecessor = log.append_update(packed, old_patch);
+  return step;
+}
+
+void VersionRun::append_update(const UpdateStep& step) {
+  if (step.predecessor != nullptr) {
+    last_packed_update_ = step.predecessor;
+  } else {
+    whole_versions_.push_back(last_);
+  }
   if (mutable_last_ == nullptr || last_.use_count() > 1) {
-    successor = std::make_shared<Version>();
+    auto successor = std::make_shared<Version>();
+    assign_update(*successor, *last_);
+    successor->sequence = last_->sequence;
     mutable_last_ = successor.get();
+    last_ = std::move(successor);
   }
   // Orders the writes below after the reads of any thread that has released the version.
   std::atomic_thread_fence(std::memory_order_acquire);
-  assign_update(*mutable_last_, *last_, last_->sequence + 1, update.motion, update.attitude,
-                update.payload);
-  if (successor) last_ = std::move(successor);
+  Version& version = *mutable_last_;
+  ++version.sequence;
+  version.stamp = step.motion.epoch;
+  version.motion = step.motion;
+  version.attitude = step.attitude;
+  patch_payload(version.payload, step.prefix_size, step.suffix_size, step.patch);
 }
 
-bool VersionRun::try_pack_last(const Motion& next_motion, std::string_view next_payload) {
-  PackedUpdate packed{last_->attitude};
-  if (!is_plain_update(*last_) || !pack_motion(last_->motion, next_motion, packed)) return false;
-  std::string_view patch = last_->payload;
-  const auto has_word = [&] { return std::min(patch.size(), next_payload.size()) >= kWordBytes; };
-  while (has_word() && std::memcmp(patch.data(), next_payload.data(), kWordBytes) == 0) {
-    patch.remove_prefix(kWordBytes);
-    next_payload.remove_prefix(kWordBytes);
-    packed.prefix_size += kWordBytes;
-  }
-  while (has_word() &&
-         std::memcmp(&patch[patch.size() - kWordBytes],
-                     &next_payload[next_payload.size() - kWordBytes], kWordBytes) == 0) {
-    patch.remove_suffix(kWordBytes);
-    next_payload.remove_suffix(kWordBytes);
-    packed.suffix_size += kWordBytes;
-  }
-  packed.patch_size = static_cast<uint16_t>(patch.size());
-
-  if (packed_updates_.empty()) packed_updates_.reserve(expected_bytes_ + expected_bytes_ / 8);
-  packed_updates_.append(patch).append(reinterpret_cast<const char*>(&packed), sizeof(packed));
-  return true;
-}
-
-void VersionRun::prefetch_buffer() const {
-  const size_t spare_bytes = packed_updates_.capacity() - packed_updates_.size();
-  prefetch_bytes(packed_updates_.data() + packed_updates_.size(),
-                 std::min(spare_bytes, sizeof(PackedUpdate) + kWordBytes));
-}
-
-VersionRun VersionRun::take_versions() {
-  VersionRun remainder(last_);
-  remainder.expected_bytes_ = packed_updates_.size();
-  return std::exchange(*this, std::move(remainder));
-}
+VersionRun VersionRun::take_versions() { return std::exchange(*this, VersionRun(last_)); }
 
 void VersionRun::append_predecessors(const VersionQuery& query,
                                      std::vector<VersionPtr>& versions) const {
@@ -183,10 +172,6 @@ void VersionRun::append_predecessors(const VersionQuery& query,
 
 std::span<const Version> VersionRun::unpack_versions(std::vector<Version>& buffer) const {
   const size_t count = last_->sequence - first_sequence_ + 1;
-  // The processor prefetches a long buffer by itself.
-  if (packed_updates_.size() <= kMaxPrefetchedBytes) {
-    prefetch_bytes(packed_updates_.data(), packed_updates_.size());
-  }
   buffer.resize(std::max(buffer.size(), count));
   buffer[count - 1] = *last_;
   BackwardReader reader(*this);

@@ -1,32 +1,46 @@
 #pragma once
 
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
+#include "history/heads/update_log.h"
 #include "history/reads/queries.h"
 #include "history/records/keys.h"
 #include "model/vessel_update.h"
 
 namespace subspace {
 
-// One or more consecutive versions of a vessel. A superseded update is appended to one buffer as a
-// difference from its successor, while both are in the CPU cache. It then needs no allocation of
-// its own, and a checkpoint reads and frees a vessel's updates as one block.
+// An update relative to the last version of a run. Copies of the run take the same steps.
+struct UpdateStep {
+  Motion motion;
+  uint64_t attitude = 0;
+  // The last version, or null if it has to be kept whole.
+  const PackedUpdate* predecessor = nullptr;
+  // The payload is `patch` between this many first and last bytes of the last version's payload.
+  uint32_t prefix_size = 0;
+  uint32_t suffix_size = 0;
+  std::string_view patch;
+};
+
+// One or more consecutive versions of a vessel. A superseded update is packed into an UpdateLog,
+// while it and its successor are in the CPU cache. It then needs no allocation of its own. The log
+// must outlive the run, or its next take_versions().
 class VersionRun {
  public:
   explicit VersionRun(VersionPtr version)
       : last_(std::move(version)), first_sequence_(last_->sequence) {}
 
   const VersionPtr& get_last() const { return last_; }
+  const PackedUpdate* get_last_packed_update() const { return last_packed_update_; }
   uint64_t get_first_sequence() const { return first_sequence_; }
 
   // `version` has the next sequence.
   void append_version(VersionPtr version);
+  // Returns the step to `update`, which must be appended next. It points into the update's payload.
+  UpdateStep pack_last_version(const VesselUpdate& update, UpdateLog& log) const;
   // Overwrites the last version if that is an update and the run is its only owner.
-  void append_update(const VesselUpdate& update);
-  // Loads into the CPU cache the bytes that append_update() writes.
-  void prefetch_buffer() const;
+  void append_update(const UpdateStep& step);
 
   // Returns the whole run, and keeps only its last version.
   VersionRun take_versions();
@@ -40,16 +54,12 @@ class VersionRun {
  private:
   class BackwardReader;
 
-  bool try_pack_last(const Motion& next_motion, std::string_view next_payload);
-
   VersionPtr last_;
   // Points to the same version if append_update() has allocated it.
   Version* mutable_last_ = nullptr;
-  std::string packed_updates_;
-  // The size of packed_updates_ at the last take_versions().
-  size_t expected_bytes_ = 0;
+  const PackedUpdate* last_packed_update_ = nullptr;
   uint64_t first_sequence_;
-  // The superseded versions that are not in packed_updates_.
+  // The superseded versions that are not packed.
   std::vector<VersionPtr> whole_versions_;
 };
 

@@ -65,7 +65,8 @@ HistoryReader::HistoryReader(EventLoop& loop, KeyValueStore& store, const SolarS
     return heads ? heads->get_current_tubes(vessel) : std::vector<Tube>();
   };
   const auto prefetch_tubes = [find_heads](VesselId vessel, PrefetchStage stage) {
-    if (const HeadTable* heads = find_heads(vessel)) heads->prefetch_head(vessel, stage);
+    if (const HeadTable* heads = find_heads(vessel))
+      heads->prefetch_head(vessel, stage, HeadTable::User::kReader);
   };
   tube_index_ = std::make_unique<TubeIndex>(loop, system, shard_count, get_current_tubes,
                                             prefetch_tubes, std::move(writer_.rebuild_index));
@@ -76,7 +77,7 @@ HistoryReader::~HistoryReader() = default;
 void HistoryReader::apply_batch(ChangeBatch& batch) {
   detail_cutoff_ = batch.store_state.detail_cutoff;
   tube_index_->set_store_state(batch.store_state);
-  std::string_view payloads = batch.payloads;
+  std::string_view patches = batch.patches;
   auto change = batch.changes.begin();
   const auto apply_changes = [&](size_t update_count) {
     for (; change != batch.changes.end() && change->update_count == update_count; ++change)
@@ -84,11 +85,14 @@ void HistoryReader::apply_batch(ChangeBatch& batch) {
   };
   // A copy is valid from before the change that attaches it until after its last update.
   const auto prefetch = [&](size_t index, PrefetchStage stage) {
-    batch.updates[index].shard->prefetch_vessel(batch.updates[index].vessel, stage);
+    batch.updates[index].shard->prefetch_vessel(batch.updates[index].update.vessel, stage);
   };
   run_prefetch_pipeline<kUpdateStageCount>(batch.updates.size(), prefetch, [&](size_t index) {
     apply_changes(index);
-    batch.updates[index].shard->append_update(batch.updates[index], payloads);
+    auto& [shard, update] = batch.updates[index];
+    update.step.patch = patches.substr(0, update.step.patch.size());
+    patches.remove_prefix(update.step.patch.size());
+    shard->append_update(update);
   });
   apply_changes(batch.updates.size());
 }

@@ -61,30 +61,26 @@ void ReadableShard::append_version(const VersionPtr& version) {
   std::vector<IndexEntry> closed_tubes;
   if (recent_.heads.append(version, closed_tubes)) reader_.tube_index_->mark_stale(*version);
   if (is_serving_)
-    reader_.observer_->on_version_appended(id_, version, old_head ? &previous : nullptr);
+    reader_.observer_->on_version_appended(id_, version, old_head ? &previous : nullptr, nullptr);
 }
 
 void ReadableShard::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
-  recent_.heads.prefetch_head(vessel, stage);
+  recent_.heads.prefetch_head(vessel, stage, HeadTable::User::kReader);
   reader_.tube_index_->get_stale_vessels().prefetch_band(vessel, stage);
   if (is_serving_) reader_.observer_->prefetch_vessel(vessel, stage);
 }
 
-void ReadableShard::append_update(const QueuedUpdate& update, std::string_view& payloads) {
-  const std::string_view payload = payloads.substr(0, update.payload_size);
-  payloads.remove_prefix(update.payload_size);
+void ReadableShard::append_update(const HeadUpdate& update) {
+  VersionFields previous;
   // The head is overwritten in place.
-  const VersionPtr old_head = recent_.heads.borrow_head(update.vessel);
-  VersionFields previous = get_version_fields(*old_head);
-  previous.payload = previous_payload_.assign(previous.payload);
-  const HeadTable::AppendedUpdate appended =
-      recent_.heads.append_fitted_update({.vessel = update.vessel,
-                                          .motion = update.motion,
-                                          .attitude = update.attitude,
-                                          .payload = payload},
-                                         update.tubes);
-  if (appended.have_tubes_changed) reader_.tube_index_->mark_stale(*appended.head);
-  if (is_serving_) reader_.observer_->on_version_appended(id_, appended.head, &previous);
+  const VersionPtr& head = recent_.heads.repeat_update(update, [&](const Version& old_head) {
+    previous = get_version_fields(old_head);
+    previous.payload = previous_payload_.assign(previous.payload);
+  });
+  const Motion& motion = update.step.motion;
+  const OrbitBand band = make_orbit_band(reader_.system_, motion, motion.epoch);
+  if (update.has_new_motion) reader_.tube_index_->mark_stale(update.vessel, band);
+  if (is_serving_) reader_.observer_->on_version_appended(id_, head, &previous, &band);
 }
 
 }  // namespace subspace

@@ -53,8 +53,7 @@ class ReadableShard {
   void set_progress(ClusterTime resolved_time, std::vector<VesselIntent> intents);
   void append_version(const VersionPtr& version);
   void prefetch_vessel(VesselId vessel, PrefetchStage stage) const;
-  // Removes its payload from the start of `payloads`.
-  void append_update(const QueuedUpdate& update, std::string_view& payloads);
+  void append_update(const HeadUpdate& update);
 
   HistoryReader& reader_;
   const ShardId id_;

@@ -92,15 +92,15 @@ void TubeIndex::mark_stale(const Version& head) {
   if (is_new) add_refresh_debt(1);
   // Any other event may end the vessel's tubes, which queries should not go on finding.
   const bool has_band = (is_new && !head.has_legs()) || !head.is_event();
-  extend_stale_band(head.vessel, has_band ? make_orbit_band(system_, head.motion, head.stamp)
-                                          : make_unbounded_band(head.stamp));
+  mark_stale(head.vessel, has_band ? make_orbit_band(system_, head.motion, head.stamp)
+                                   : make_unbounded_band(head.stamp));
 }
 
 void TubeIndex::mark_stale(VesselId vessel) {
-  extend_stale_band(vessel, make_unbounded_band(kStartOfTime));
+  mark_stale(vessel, make_unbounded_band(kStartOfTime));
 }
 
-void TubeIndex::extend_stale_band(VesselId vessel, const OrbitBand& band) {
+void TubeIndex::mark_stale(VesselId vessel, const OrbitBand& band) {
   stale_vessels_.extend_band(vessel, band);
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }

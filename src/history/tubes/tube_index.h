@@ -37,6 +37,8 @@ class TubeIndex {
   // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
   // the tubes in the index cover the versions up to the previous refresh.
   void mark_stale(const Version& head);
+  // The same for an update with this band.
+  void mark_stale(VesselId vessel, const OrbitBand& band);
   // The same after unknown writes.
   void mark_stale(VesselId vessel);
   const BandTable& get_stale_vessels() const { return stale_vessels_; }
@@ -73,7 +75,6 @@ class TubeIndex {
   bool has_backlog() const;
   void add_refresh_debt(size_t vessel_count);
   void refresh_slice();
-  void extend_stale_band(VesselId vessel, const OrbitBand& band);
   void resume_queries();
   void fail_query(ContactCallback on_done, Status status);
 

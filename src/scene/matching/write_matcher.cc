@@ -118,7 +118,7 @@ void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
   }
 }
 
-void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
+void WriteMatcher::add_write(const Version& version, ClusterTime log_time, const OrbitBand* band) {
   log_.advance_time(log_time);
   // A scene that opens later finds the write in the history, but a feed that moves here needs the
   // log. So only bulk work is skipped: imports, and the catch-up of a replica that does not serve.
@@ -127,12 +127,14 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   const bool is_skipped = scenes_.empty() && (!is_serving || is_import);
   if (is_skipped && is_serving) log_.mark_incomplete();
   if (is_skipped && vessel_count_ == 0) return;
-  ActiveVessel& vessel = vessels_[get_vessel_shard(version.vessel).value][version.vessel];
+  const ShardId shard = get_vessel_shard(version.vessel);
+  ActiveVessel& vessel = vessels_[shard.value][version.vessel];
   vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
   if (!is_skipped && defer_write(vessel, version)) {
-    record_deferral(get_vessel_shard(version.vessel), log_time);
-    return deferred_vessels_.extend_band(version.vessel,
-                                         make_orbit_band(system_, version.motion, version.stamp));
+    record_deferral(shard, log_time);
+    vessel.has_band = true;
+    return deferred_vessels_.extend_band(
+        version.vessel, band ? *band : make_orbit_band(system_, version.motion, version.stamp));
   }
   if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
   if (vessel.has_deferred_updates) match_vessel(version.vessel, vessel, version.stamp);
@@ -282,7 +284,7 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
   for (const Tube& tube : tubes) match_tubes(tube, {&tube, 1});
   std::ranges::sort(settled);
   vessel.settled_scenes.assign(settled.begin(), std::unique(settled.begin(), settled.end()));
-  if (std::exchange(vessel.has_deferred_updates, false)) deferred_vessels_.erase_vessel(id);
+  if (std::exchange(vessel.has_deferred_updates, false)) deferred_vessels_.clear_band(id);
   vessel.tube = {.reference = vessel.head_motion};
   vessel.tube.reference.thrust_um_s2 = {};
 }
@@ -315,7 +317,10 @@ bool WriteMatcher::match_batch(MonotonicTime end_time) {
     ActiveVessel& vessel = shard_vessels[batch[index]];
     if (vessel.has_deferred_updates) {
       match_vessel(batch[index++], vessel, kEndOfTime);
-    } else if (vessel.remaining_idle_count-- > 0) {
+      continue;
+    }
+    if (std::exchange(vessel.has_band, false)) deferred_vessels_.erase_vessel(batch[index]);
+    if (vessel.remaining_idle_count-- > 0) {
       ++index;
     } else {
       shard_vessels.erase(std::exchange(batch[index], VesselId(batch.back())));

@@ -30,7 +30,8 @@ class WriteMatcher {
   void remove_scene(uint64_t key);
 
   void prefetch_vessel(VesselId vessel, PrefetchStage stage) const;
-  void add_write(const Version& version, ClusterTime log_time);
+  // `band` saves computing make_orbit_band() for `version`.
+  void add_write(const Version& version, ClusterTime log_time, const OrbitBand* band = nullptr);
   // At least the vessels whose deferred updates meet one of the scenes.
   std::vector<VesselId> list_deferred_vessels(std::span<const uint64_t> scene_keys) const;
   // Reports the contacts of the deferred updates of `vessels` with the scenes.
@@ -59,6 +60,8 @@ class WriteMatcher {
   struct ActiveVessel {
     bool has_deferred_updates = false;
     bool is_queued = false;
+    // Whether it is in deferred_vessels_.
+    bool has_band = false;
     // How many more batch intervals it stays without a write.
     uint8_t remaining_idle_count = 0;
     // Empty unless the head has a position.
@@ -102,7 +105,8 @@ class WriteMatcher {
   // By shard id, so that the updates of one entry touch few pages.
   std::vector<DenseIdMap<VesselId, ActiveVessel>> vessels_;
   size_t vessel_count_ = 0;
-  // The vessels that have deferred updates, with bands that cover those.
+  // The vessels that have deferred updates, with bands that cover those. A band that has been
+  // matched stays for one more interval, empty.
   BandTable deferred_vessels_;
   // Every active vessel is in one of them.
   std::array<std::vector<VesselId>, kBatchCount> batches_;

@@ -9,7 +9,9 @@ namespace {
 
 TEST(VersionRunTest, UpdatesKeepAllVersionsAndNeverOverwriteASharedOne) {
   std::mt19937_64 random(1);
+  UpdateLog log;
   VersionRun run(std::make_shared<const Version>());
+  VersionRun copy = run;
   std::vector<Version> expected(1);
   std::vector<VersionPtr> shared_versions;
   for (uint64_t sequence = 1; sequence < 1000; ++sequence) {
@@ -24,8 +26,10 @@ TEST(VersionRunTest, UpdatesKeepAllVersionsAndNeverOverwriteASharedOne) {
     version.motion.is_landed ^= random() % 50 == 0;
     version.attitude = random();
     version.payload.resize(random() % 40, static_cast<char>(random()));
-    run.append_update(
-        {.motion = version.motion, .attitude = version.attitude, .payload = version.payload});
+    const UpdateStep step = run.pack_last_version(
+        {.motion = version.motion, .attitude = version.attitude, .payload = version.payload}, log);
+    run.append_update(step);
+    copy.append_update(step);
     expected.push_back(version);
     if (random() % 5 == 0) shared_versions.push_back(run.get_last());
   }
@@ -37,9 +41,11 @@ TEST(VersionRunTest, UpdatesKeepAllVersionsAndNeverOverwriteASharedOne) {
     EXPECT_EQ(version.payload, original.payload);
   };
   for (const VersionPtr& version : shared_versions) expect_unchanged(*version);
-  std::vector<Version> buffer;
-  ASSERT_EQ(run.unpack_versions(buffer).size(), expected.size());
-  for (const Version& version : buffer) expect_unchanged(version);
+  for (const VersionRun* versions : {&run, &copy}) {
+    std::vector<Version> buffer;
+    ASSERT_EQ(versions->unpack_versions(buffer).size(), expected.size());
+    for (const Version& version : buffer) expect_unchanged(version);
+  }
 }
 
 }  // namespace

@@ -201,10 +201,14 @@ TEST(OrbitBandTest, TableKeepsEachBandThroughMovesAndErasures) {
       const VesselId erased = table.choose_next_vessel();
       table.erase_vessel(erased);
       ASSERT_EQ(bands.erase(erased), 1);
+    } else if (trial % 7 == 0) {
+      table.clear_band(written);
+      bands[written] = {};
     }
 
     std::vector<VesselId> expected;
     for (const auto& [vessel, band] : bands) {
+      if (band.is_empty()) continue;
       BandTable single(system);
       single.extend_band(vessel, band);
       if (!single.find_vessels(query).empty()) expected.push_back(vessel);

@@ -44,7 +44,8 @@ struct FakeReplica : Replica {
 struct CountingObserver : ShardObserver {
   void on_shard_opened(ShardId, ReadableShard&) override { ++open_shard_count; }
   void on_shard_closed(ShardId) override { --open_shard_count; }
-  void on_version_appended(ShardId, const VersionPtr&, const VersionFields*) override {
+  void on_version_appended(ShardId, const VersionPtr&, const VersionFields*,
+                           const OrbitBand*) override {
     ++version_count;
   }
   void on_entry_applied(ShardId) override {}
