@@ -33,7 +33,7 @@ set(shared_sources
   clients/cpp/client/view_mirror.cc
   src/common/check.cc src/common/path_counter.cc src/common/timer.cc src/common/timer_queue.cc
   src/model/attributes.cc src/model/clock.cc src/model/version.cc src/model/version_difference.cc
-  src/model/welcome.cc
+  src/model/privacy.cc src/model/welcome.cc
   src/orbit/conic.cc src/orbit/elementary.cc src/orbit/frames.cc src/orbit/frequency.cc
   src/orbit/patched_conics.cc src/orbit/propagation.cc src/orbit/trajectory.cc)
 list(TRANSFORM shared_sources PREPEND ${root}/)

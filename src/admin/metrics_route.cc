@@ -79,6 +79,7 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatistics& gateway) {
   metrics.add_counter("client_sent_bytes", "Bytes to clients", gateway.sent_bytes);
   metrics.add_counter("client_redirects", "Redirects to other nodes", gateway.redirect_count);
   for (int code = 1; code < v1::ErrorCode_ARRAYSIZE; ++code) {
+    if (!v1::ErrorCode_IsValid(code)) continue;
     const MetricSet::Labels labels = {{"code", v1::ErrorCode_Name(code)}};
     metrics.add_counter("refusals", "Replies with an error", gateway.refusal_counts[code], labels);
     metrics.add_counter("disconnects", "Connections closed with an error",

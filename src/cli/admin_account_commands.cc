@@ -134,7 +134,8 @@ std::string format_restriction(bool is_active, int64_t remaining_ms) {
 }  // namespace
 
 std::string format_accounts(const google::protobuf::RepeatedPtrField<v1::Account>& accounts) {
-  TextTable table({"player", "time", "subspace", "idle", "vessels", "banned", "muted", "groups"});
+  TextTable table(
+      {"player", "time", "subspace", "idle", "vessels", "banned", "muted", "service", "groups"});
   for (const v1::Account& account : accounts) {
     const v1::ClockResult& clock = account.clock();
     table.add_row(account.player_id(), format_time(clock.time()), clock.subspace_id(),
@@ -142,7 +143,7 @@ std::string format_accounts(const google::protobuf::RepeatedPtrField<v1::Account
                   account.vessel_count(),
                   format_restriction(account.is_banned(), account.remaining_ban_ms()),
                   format_restriction(account.is_muted(), account.remaining_mute_ms()),
-                  absl::StrJoin(account.group_ids(), ","));
+                  account.is_service(), absl::StrJoin(account.group_ids(), ","));
   }
   return table.format();
 }
@@ -151,6 +152,10 @@ void add_account_commands(CommandLine& admin) {
   CommandLine account = admin.add_group("account", "Inspect, moderate and erase accounts");
   add_admin_command(account, "show", "Print an account", show_account).add_player();
   add_moderation_commands(account);
+  AdminCommand service = add_change_command(
+      account, "service", "Give an account the service role, and end its login",
+      [](const auto& arguments, auto& change) { change.set_is_service(!arguments.is_undo); });
+  service.add_player().add_flag("--undo", service.arguments.is_undo, "Take the role away");
   add_admin_command(account, "export", "Print an account, its vessels and its chat as JSON",
                     export_account)
       .add_player();

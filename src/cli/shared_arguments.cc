@@ -29,6 +29,20 @@ void read_good_allowances(TomlReader table, v1::Settings& settings) {
   }
 }
 
+void read_launch_sites(std::vector<TomlReader> tables, v1::Settings& settings) {
+  for (TomlReader& table : tables) {
+    v1::LaunchSite& site = *settings.add_launch_sites();
+    table.require_key("body_id");
+    table.read_message(site);
+    double latitude_deg = 0;
+    double longitude_deg = 0;
+    table.read_number("latitude_deg", latitude_deg, -90, 90);
+    table.read_number("longitude_deg", longitude_deg, -360, 360);
+    if (latitude_deg != 0) site.set_latitude_deg(latitude_deg);
+    if (longitude_deg != 0) site.set_longitude_deg(longitude_deg);
+  }
+}
+
 }  // namespace
 
 void add_cluster_directory_option(CommandLine& command, std::string& directory) {
@@ -111,6 +125,7 @@ StatusOr<v1::Settings> SettingsArguments::parse_settings() const {
   std::filesystem::path bodies_file;
   root.read_message(settings);
   read_good_allowances(root.get_table("good_allowances"), settings);
+  read_launch_sites(root.get_tables("launch_sites"), settings);
   root.read_path("bodies_file", bodies_file);
   SUBSPACE_RETURN_IF_ERROR(root.finish());
   if (!bodies_file.empty()) {

@@ -19,6 +19,8 @@ constexpr size_t kMaxObjectCount = 1'000'000;
 constexpr size_t kMaxElementCount = 1'000'000;
 // Above the field count of any message.
 constexpr size_t kMaxKeyCount = 100;
+// The fields of requests that have the type double, in lower case and without underscores.
+constexpr std::string_view kFloatingPointKeys[] = {"latitudedeg", "longitudedeg", "min", "max"};
 
 class JsonChecker final : public Json::json_sax_t {
  public:
@@ -52,6 +54,8 @@ class JsonChecker final : public Json::json_sax_t {
   }
 
   bool number_float(double /*value*/, const std::string& text) override {
+    if (is_after_key_ && std::ranges::count(kFloatingPointKeys, keys_by_depth_.back().back()) > 0)
+      return accept_value();
     return reject_text(text + " is not an integer of plain digits within 64 bits");
   }
 

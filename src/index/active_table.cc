@@ -24,7 +24,7 @@ int32_t get_shell_number(const RadialRange& range, const Body& body) {
 ActiveTable::ActiveTable(const SolarSystem& system)
     : system_(system), partitions_(2 * system.get_bodies().size()) {}
 
-void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
+void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes, uint8_t kind_mask) {
   auto& rows = rows_by_vessel_[vessel];
   if (rows.empty()) replaced_vessels_.insert(vessel);
   for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.address);
@@ -34,8 +34,8 @@ void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
     const uint32_t index = get_partition_index(tube.reference.body, tube.reference.is_landed);
     const RadialRange range = get_radial_range(key, tube.reference.is_landed);
     const int32_t shell_number = get_shell_number(range, system_.get_body(tube.reference.body));
-    rows.push_back(
-        {index, partitions_[index].insert_row(shell_number, range, key, {vessel, tube})});
+    rows.push_back({index, partitions_[index].insert_row(shell_number, range, key,
+                                                         {vessel, tube, kind_mask})});
   }
 }
 

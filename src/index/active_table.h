@@ -18,7 +18,7 @@ class ActiveTable final : public EntrySource {
     const auto rows = rows_by_vessel_.find(vessel);
     if (rows != rows_by_vessel_.end()) prefetch_object(rows->second.data());
   }
-  void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
+  void replace_vessel(VesselId vessel, std::span<const Tube> tubes, uint8_t kind_mask);
   void erase_range(VesselRange range);
   // Includes the vessels that have no tube left.
   const HashSet<VesselId>& get_replaced_vessels() const { return replaced_vessels_; }

@@ -17,6 +17,7 @@ class BandTable {
       : system_(system), ranges_by_body_(system.get_bodies().size() + 1) {}
 
   size_t get_size() const { return addresses_.get_size(); }
+  bool contains(VesselId vessel) const { return addresses_.find(vessel) != nullptr; }
 
   void prefetch_band(VesselId vessel, PrefetchStage stage) const;
 

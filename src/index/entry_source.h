@@ -34,6 +34,12 @@ class CandidateSource {
   // to come nearest first.
   virtual void visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
                                 CandidateVisitor visit) const = 0;
+
+  // The same for the entries with a radius above zero that share the body and a time of `query`.
+  virtual void visit_fitted_candidates(const Tube& query, CandidateVisitor visit) const {
+    DecodedEntries storage;
+    visit_candidates(query, make_shell_probe(), storage, visit);
+  }
 };
 
 // Entries in memory. Pointers to them stay valid until it is changed or destroyed.

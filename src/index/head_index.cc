@@ -24,8 +24,8 @@ HeadIndex::~HeadIndex() = default;
 
 void HeadIndex::prefetch_vessel(VesselId vessel) const { active_->prefetch_vessel(vessel); }
 
-void HeadIndex::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
-  active_->replace_vessel(vessel, tubes);
+void HeadIndex::replace_vessel(VesselId vessel, std::span<const Tube> tubes, uint8_t kind_mask) {
+  active_->replace_vessel(vessel, tubes, kind_mask);
   if (active_->get_replaced_vessels().size() < active_vessel_limit_) return;
   levels_->push_level(make_level(std::exchange(active_, std::make_shared<ActiveTable>(system_))));
 }
@@ -53,6 +53,14 @@ std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {
 
 void HeadIndex::run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const {
   query.search_levels(*levels_->get_levels(), make_level(active_), is_selected);
+}
+
+HeadSegments HeadIndex::start_search(IndexSearch& search,
+                                     absl::FunctionRef<bool(VesselId)> is_selected) const {
+  search.search_levels({}, make_level(active_), is_selected);
+  return {
+      levels_->get_levels(),
+      {.replaced_vessels = std::make_shared<HashSet<VesselId>>(active_->get_replaced_vessels())}};
 }
 
 }  // namespace subspace

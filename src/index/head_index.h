@@ -7,14 +7,22 @@
 #include <absl/functional/function_ref.h>
 
 #include "common/event_loop.h"
-#include "index/index_entry.h"
+#include "index/level.h"
 
 namespace subspace {
 
 class ActiveTable;
 class IndexQuery;
+class IndexSearch;
 class LevelStack;
 class Segment;
+
+// The segments of a HeadIndex at one moment. Any thread may search them.
+struct HeadSegments {
+  std::shared_ptr<const std::vector<Level>> levels;
+  // Only the vessels that the flat table had replaced.
+  Level newest;
+};
 
 // The current tubes of every vessel on a node, in memory. Recently replaced vessels are in a flat
 // table, and the rest in k-d segments that are merged on BackgroundQueue::kMaintenance. All methods
@@ -28,7 +36,8 @@ class HeadIndex {
   // Covers the first cache miss of replace_vessel().
   void prefetch_vessel(VesselId vessel) const;
   // Inserts `vessel`, or replaces all its tubes.
-  void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
+  void replace_vessel(VesselId vessel, std::span<const Tube> tubes,
+                      uint8_t kind_mask = kAllKindsMask);
   void erase_vessel(VesselId vessel) { replace_vessel(vessel, {}); }
 
   // Bulk loading: build a shard's segment on any thread, then pass it to replace_range(), which
@@ -42,6 +51,9 @@ class HeadIndex {
   std::vector<IndexMatch> find_matches(const Tube& query) const;
   // Leaves out the vessels for which `is_selected` returns false.
   void run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const;
+  // Searches the flat table only, and returns the rest.
+  HeadSegments start_search(IndexSearch& search,
+                            absl::FunctionRef<bool(VesselId)> is_selected) const;
 
  private:
   const SolarSystem& system_;

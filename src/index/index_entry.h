@@ -8,11 +8,15 @@
 
 namespace subspace {
 
+inline constexpr uint8_t kAllKindsMask = 0xFF;
+
 struct IndexEntry {
   friend bool operator==(const IndexEntry&, const IndexEntry&) = default;
 
   VesselId vessel;
   Tube tube;
+  // One bit for each kind that the vessel may have. Only the tubes of heads narrow it.
+  uint8_t kind_mask = kAllKindsMask;
 };
 
 // An entry that meets a query.

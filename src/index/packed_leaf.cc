@@ -46,7 +46,7 @@ void append_packed_leaf(std::string& output, const KdNode& leaf, const SegmentAr
   const size_t rows_offset = output.size();
   output.resize(rows_offset + leaf.entry_count * sizeof(PackedRow));
   for (size_t index = 0; index < leaf.entry_count; ++index) {
-    const auto& [vessel, tube] = arrays.entries[leaf.first_entry + index];
+    const auto& [vessel, tube, kind_mask] = arrays.entries[leaf.first_entry + index];
     const size_t entry_offset = output.size();
     append_varint(output, std::rotl(vessel.value, kSlotBits));  // serial numbers are small
     append_tube(output, tube, leaf.interval.end);

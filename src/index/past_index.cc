@@ -48,7 +48,7 @@ StatusOr<std::vector<IndexMatch>> PastSnapshot::find_matches(const Tube& query) 
   return index_query.find_matches();
 }
 
-Status PastSnapshot::run_query(IndexQuery& index_query,
+Status PastSnapshot::run_query(IndexSearch& index_query,
                                absl::FunctionRef<bool(VesselId)> is_selected) const {
   for (const SavedSegment& segment : saved_->segments) {
     index_query.search_source(*segment.file, [&](const IndexEntry& entry) {

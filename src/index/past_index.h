@@ -12,7 +12,7 @@
 
 namespace subspace {
 
-class IndexQuery;
+class IndexSearch;
 struct SegmentCompactor;
 
 // The contents of a PastIndex at one moment. Cheap to copy, and usable on any thread, also after
@@ -23,7 +23,7 @@ class PastSnapshot {
   // a file is damaged. It may block on page faults, so call it in background work.
   StatusOr<std::vector<IndexMatch>> find_matches(const Tube& query) const;
   // The same search, without the vessels for which `is_selected` returns false.
-  Status run_query(IndexQuery& index_query, absl::FunctionRef<bool(VesselId)> is_selected) const;
+  Status run_query(IndexSearch& index_query, absl::FunctionRef<bool(VesselId)> is_selected) const;
   // If not, destroying this snapshot may free or unmap segments, which takes milliseconds.
   bool shares_segments_with(const PastSnapshot& other) const {
     return saved_ == other.saved_ && sealed_levels_ == other.sealed_levels_ &&

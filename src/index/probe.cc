@@ -104,12 +104,17 @@ std::vector<Probe> make_probes(const PreparedTube& tube) {
   const TimeInterval interval = tube.get_tube().interval;
   std::vector<Probe> probes;
   if (interval.is_empty() || append_probes(tube, interval, probes)) return probes;
-  Probe unbounded;
-  for (const ProbeColumn margin :
-       {kChordMargin, kDistanceMargin, kAngleMargin, kSurfaceRadius, kAzimuthMargin}) {
-    unbounded[margin] = kUnbounded;
-  }
-  return {unbounded};
+  return {make_shell_probe()};
+}
+
+Probe make_shell_probe(RadialRange distances) {
+  Probe probe;
+  for (const ProbeColumn margin : {kChordMargin, kAngleMargin, kSurfaceRadius, kAzimuthMargin})
+    probe[margin] = kUnbounded;
+  probe[kDistance] = (distances.low + distances.high) / 2;
+  probe[kDistanceMargin] =
+      (distances.high - distances.low) / 2 + kDistanceRounding * distances.high;
+  return probe;
 }
 
 }  // namespace subspace

@@ -53,6 +53,9 @@ using ProbeBlock = Block<ProbeColumn>;
 // orbits gets a single probe that passes every filter.
 std::vector<Probe> make_probes(const PreparedTube& tube);
 
+// It passes at least the tubes that may be within `distances` of the centre of their body.
+Probe make_shell_probe(RadialRange distances = {0, kUnbounded});
+
 inline bool is_equatorial(const Probe& probe) {
   return probe[ProbeColumn::kAzimuthMargin] < kUnbounded;
 }

@@ -48,18 +48,6 @@ void IndexQuery::search_source(const CandidateSource& source,
   shrink_radius(1);
 }
 
-void IndexQuery::search_levels(std::span<const Level> levels, const Level& newest,
-                               absl::FunctionRef<bool(VesselId)> is_selected) {
-  for (; !levels.empty(); levels = levels.subspan(1)) {
-    search_source(*levels.front().source, [&](const IndexEntry& entry) {
-      return is_selected(entry.vessel) && is_live(entry, levels) && !newest.replaces(entry.vessel);
-    });
-  }
-  search_source(*newest.source, [&](const IndexEntry& entry) {
-    return is_selected(entry.vessel) && is_live(entry, {&newest, 1});
-  });
-}
-
 void IndexQuery::rank_candidates() {
   if (ranked_count_ == 0 && candidates_.size() <= limit_.vessel_count) return;
   const Tube& tube = prepared_.get_tube();

@@ -6,7 +6,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "index/level.h"
+#include "index/index_search.h"
 
 namespace subspace {
 
@@ -19,15 +19,12 @@ struct NearestLimit {
 
 // Finds the entries that meet one tube. Searches only filter, and copy their candidates, so the
 // query may move to another thread for further searches and for the contact tests.
-class IndexQuery {
+class IndexQuery final : public IndexSearch {
  public:
   IndexQuery(const SolarSystem& system, const Tube& tube, NearestLimit limit = {});
 
   void search_source(const CandidateSource& source,
-                     absl::FunctionRef<bool(const IndexEntry&)> is_eligible);
-  // Searches the live entries of `levels` and `newest` whose vessels are selected.
-  void search_levels(std::span<const Level> levels, const Level& newest,
-                     absl::FunctionRef<bool(VesselId)> is_selected);
+                     absl::FunctionRef<bool(const IndexEntry&)> is_eligible) override;
 
   // Both describe the searches so far.
   double get_radius() const { return prepared_.get_tube().radius_m; }

@@ -24,7 +24,10 @@ KeySelection select_leaf_rows(const SegmentArrays& arrays, std::span<const KdNod
 
 Segment::Segment(const SolarSystem& system, const EntryPointers& entries)
     : arrays_(build_segment_arrays(system, entries)) {
-  for (const IndexEntry& entry : arrays_.entries) slots_.set(get_slot(entry.vessel).value);
+  for (const IndexEntry& entry : arrays_.entries) {
+    slots_.set(get_slot(entry.vessel).value);
+    if (entry.tube.radius_m > 0) fitted_entries_.push_back(&entry);
+  }
 }
 
 void Segment::append_all_entries(EntryPointers& output) const {

@@ -16,11 +16,15 @@ class Segment final : public EntrySource {
   void append_all_entries(EntryPointers& output) const override;
   void visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& storage,
                         CandidateVisitor visit) const override;
+  void visit_fitted_candidates(const Tube& /*query*/, CandidateVisitor visit) const override {
+    visit(fitted_entries_);
+  }
   bool may_contain(VesselRange range) const override;
   bool is_indexed() const override { return true; }
 
  private:
   SegmentArrays arrays_;
+  EntryPointers fitted_entries_;
   std::bitset<size_t{1} << kSlotBits> slots_;
 };
 

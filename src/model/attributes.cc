@@ -1,6 +1,7 @@
 #include "model/attributes.h"
 
 #include "common/check.h"
+#include "model/privacy.h"
 #include "model/version.h"
 
 namespace subspace {
@@ -14,7 +15,13 @@ Attributes::Attributes(const v1::VesselAttributes& message)
       owner_(message.owner_id()),
       host_(message.host_id()),
       legs_(message.flight_plan()),
-      has_visitors_(!message.occupied_ports().empty()) {}
+      has_visitors_(!message.occupied_ports().empty()),
+      is_unlisted_(message.access().is_unlisted()),
+      kind_(message.kind()) {}
+
+bool Attributes::is_listed_for(PlayerId reader) const {
+  return !is_unlisted_ || !is_stranger(reader, decode());
+}
 
 AttributesPtr Attributes::parse(std::string_view encoded) {
   v1::VesselAttributes message;

@@ -41,6 +41,9 @@ class Attributes {
   VesselId get_host() const { return host_; }
   bool is_docked() const { return host_ != VesselId(); }
   bool has_visitors() const { return has_visitors_; }
+  v1::VesselKind get_kind() const { return static_cast<v1::VesselKind>(kind_); }
+  // Whether the listings and searches of `reader`, who is zero for an operator, include the vessel.
+  bool is_listed_for(PlayerId reader) const;
   std::span<const Motion> get_legs() const { return legs_.get_legs(); }
 
  private:
@@ -49,6 +52,8 @@ class Attributes {
   VesselId host_;
   PlanLegs legs_;
   bool has_visitors_;
+  bool is_unlisted_;
+  uint8_t kind_;
 };
 
 using AttributesPtr = std::shared_ptr<const Attributes>;

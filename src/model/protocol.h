@@ -26,6 +26,11 @@ inline constexpr int64_t kMinUploadBytesPerSecond = 64 << 10;
 inline constexpr Milliseconds kMaxWarpStartDelay = 10min;
 // A page is built in one task, at several microseconds a vessel on a data node and on the gateway.
 inline constexpr uint32_t kMaxVesselPageSize = 250;
+// Of one FindApproaches.
+inline constexpr Milliseconds kMaxApproachDuration = 12h;
+inline constexpr uint32_t kMaxApproachDistanceM = 100'000;
+inline constexpr uint32_t kMaxApproachCount = 100;
+inline constexpr uint32_t kDefaultApproachCount = 10;
 // Of one GetViewDefinitions. The bytes are uncompressed, and one definition alone may exceed them.
 inline constexpr size_t kMaxViewDefinitionCount = 256;
 inline constexpr size_t kMaxDefinitionBatchBytes = size_t{512} << 10;

@@ -76,6 +76,33 @@ v1::Settings make_unlimited_settings() {
   return settings;
 }
 
+Refusal check_kinds(const google::protobuf::RepeatedField<int>& kinds) {
+  for (const int kind : kinds)
+    SUBSPACE_RETURN_IF_REFUSED(check_range("kind", kind, v1::VesselKind_MIN, v1::VesselKind_MAX));
+  return check_distinct("kind", {kinds.begin(), kinds.end()});
+}
+
+Refusal check_bounds(const char* parameter, const v1::Bounds& bounds, double minimum,
+                     double maximum) {
+  const double low = bounds.has_min() ? bounds.min() : minimum;
+  const double high = bounds.has_max() ? bounds.max() : maximum;
+  if (minimum <= low && low <= high && high <= maximum) return std::nullopt;
+  return make_error(v1::INVALID_ARGUMENT,
+                    "{} has min {} and max {}, which must be in order and within {} to {}",
+                    parameter, low, high, minimum, maximum);
+}
+
+Refusal check_approach_search(const v1::FindApproaches& search) {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", search.vessel_id()));
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_range("duration_ms", search.duration_ms(), 1, kMaxApproachDuration.count()));
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_range("max_distance_m", search.max_distance_m(), 1, kMaxApproachDistanceM));
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("limit", search.limit(), "the protocol's limit", kMaxApproachCount));
+  return check_kinds(search.kinds());
+}
+
 Refusal check_stored_name(const char* description, const std::string& name) {
   return check_limit(description, name.size(), "the highest max_name_bytes", 1024);
 }
@@ -165,6 +192,8 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
       return check_id("vessel_id", request.get_vessel().vessel_id());
     case v1::Request::kListVessels:
       return check_listing(request.list_vessels());
+    case v1::Request::kFindApproaches:
+      return check_approach_search(request.find_approaches());
     case v1::Request::kGetDefinition:
       return check_id("vessel_id", request.get_definition().vessel_id());
     case v1::Request::kGetViewDefinitions:
@@ -328,6 +357,9 @@ Refusal RequestValidator::check_vessel_operation(const v1::OperatorRequest& requ
     case v1::OperatorRequest::kListVessels:
       SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.list_vessels().time()));
       return check_listing(request.list_vessels().listing());
+    case v1::OperatorRequest::kFindApproaches:
+      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.find_approaches().time()));
+      return check_approach_search(request.find_approaches().search());
     case v1::OperatorRequest::kRelaunch:
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.relaunch().vessel_id()));
       SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.relaunch().sequence()));
@@ -500,6 +532,12 @@ Refusal RequestValidator::check_sync(const v1::Sync& sync) const {
 
 Refusal RequestValidator::check_listing(const v1::ListVessels& listing) const {
   SUBSPACE_RETURN_IF_REFUSED(check_page_limit(listing.limit()));
+  SUBSPACE_RETURN_IF_REFUSED(check_kinds(listing.kinds()));
+  SUBSPACE_RETURN_IF_REFUSED(check_bounds("periapsis_altitude_m", listing.periapsis_altitude_m(),
+                                          -kMaxDistanceM, kMaxDistanceM));
+  SUBSPACE_RETURN_IF_REFUSED(check_bounds("apoapsis_altitude_m", listing.apoapsis_altitude_m(),
+                                          -kMaxDistanceM, kMaxDistanceM));
+  SUBSPACE_RETURN_IF_REFUSED(check_bounds("inclination_deg", listing.inclination_deg(), 0, 180));
   if (!listing.has_body_id()) return check_id("body_id or owner_id", listing.owner_id());
   return check_range("body_id", listing.body_id(), 1, std::ssize(solar_system_.get_bodies()));
 }

@@ -1,6 +1,7 @@
 #include "node/universe_rules.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <set>
 #include <string_view>
@@ -36,6 +37,12 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(max_reads_per_second, 1, 1'000'000),
       SUBSPACE_RANGE(max_stored_bytes_per_hour, 1000, int64_t{1} << 50),
       SUBSPACE_RANGE(max_cpu_us_per_second, 100, 1'000'000'000),
+      SUBSPACE_RANGE(service_max_updates_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(service_max_commands_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(service_max_reads_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(service_max_stored_bytes_per_hour, 1000, int64_t{1} << 50),
+      SUBSPACE_RANGE(service_max_cpu_us_per_second, 100, 1'000'000'000),
+      SUBSPACE_RANGE(max_burn_ms, 1000, kDayMs),
       SUBSPACE_RANGE(max_pending_requests, 1, 1'000'000),
       SUBSPACE_RANGE(max_payload_bytes, 0, 16'384),
       SUBSPACE_RANGE(max_definition_bytes, 0, kMaxClientFrameBytes * 3 / 4),
@@ -77,6 +84,34 @@ Status check_good_allowances(const v1::Settings& settings) {
   return absl::OkStatus();
 }
 
+Status check_launch_sites(const v1::Settings& settings, const SolarSystem& system) {
+  constexpr int kMaxCount = 256;
+  if (settings.launch_sites_size() > kMaxCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("setting launch_sites has {} sites; the limit is {}",
+                    settings.launch_sites_size(), kMaxCount));
+  }
+  for (int index = 0; const v1::LaunchSite& site : settings.launch_sites()) {
+    std::string cause;
+    if (system.find_body(BodyId(site.body_id())) == nullptr) {
+      cause =
+          fmt::format("body_id {} is outside 1 to {}", site.body_id(), system.get_bodies().size());
+    } else if ((site.radius_m() > 0) == (site.max_orbit_altitude_m() > 0)) {
+      cause = "exactly one of radius_m and max_orbit_altitude_m must be above 0";
+    } else if (!(std::abs(site.latitude_deg()) <= 90 && std::abs(site.longitude_deg()) <= 360)) {
+      cause = fmt::format(
+          "latitude_deg {} is outside -90 to 90, or longitude_deg {} outside -360 to 360",
+          site.latitude_deg(), site.longitude_deg());
+    } else if (site.radius_m() == 0 && (site.latitude_deg() != 0 || site.longitude_deg() != 0)) {
+      cause = "a site with max_orbit_altitude_m has no latitude_deg or longitude_deg";
+    }
+    if (!cause.empty())
+      return absl::InvalidArgumentError(fmt::format("setting launch_sites[{}]: {}", index, cause));
+    ++index;
+  }
+  return absl::OkStatus();
+}
+
 // A frame past the limit disconnects its reader, so whatever players write must stay below it.
 Status check_frame_sizes(v1::Settings settings) {
   // Settings that an earlier release accepted must open. The margin below covers the default.
@@ -101,11 +136,12 @@ StatusOr<std::shared_ptr<UniverseRules>> make_universe_rules(const v1::Settings&
   SUBSPACE_RETURN_IF_ERROR(check_ranges(settings));
   SUBSPACE_RETURN_IF_ERROR(check_good_allowances(settings));
   SUBSPACE_RETURN_IF_ERROR(check_frame_sizes(settings));
-  if (settings.bodies_toml().empty()) {
-    return std::make_shared<UniverseRules>(settings, SolarSystem::get_built_in());
+  SolarSystem solar_system = SolarSystem::get_built_in();
+  if (!settings.bodies_toml().empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(solar_system,
+                              SolarSystem::parse_toml(settings.bodies_toml(), "bodies_toml"));
   }
-  SUBSPACE_ASSIGN_OR_RETURN(SolarSystem solar_system,
-                            SolarSystem::parse_toml(settings.bodies_toml(), "bodies_toml"));
+  SUBSPACE_RETURN_IF_ERROR(check_launch_sites(settings, solar_system));
   return std::make_shared<UniverseRules>(settings, std::move(solar_system));
 }
 

@@ -22,6 +22,7 @@ ReplyCallback wrap_in_operator_result(ReplyCallback on_reply) {
     v1::OperatorResult& result = *wrapped.mutable_operator_result();
     if (reply.has_vessels()) *result.mutable_vessels() = reply.vessels();
     if (reply.has_vessel()) *result.mutable_vessels()->add_vessels() = reply.vessel();
+    if (reply.has_approaches()) *result.mutable_approaches() = reply.approaches();
     if (reply.has_chat()) *result.mutable_chat() = reply.chat();
     on_reply(wrapped);
   };
@@ -64,12 +65,14 @@ v1::Reply sum_shard_statuses(const std::vector<v1::Reply>& replies) {
 bool OperatorReads::is_read(const v1::OperatorRequest& request) {
   return request.has_list_versions() || request.has_list_vessels() || request.has_get_account() ||
          request.has_export_account() || request.has_read_chat() || request.has_list_subspaces() ||
-         request.has_get_universe_status() || request.has_get_vessel() || request.has_read_events();
+         request.has_get_universe_status() || request.has_get_vessel() ||
+         request.has_read_events() || request.has_find_approaches();
 }
 
 bool OperatorReads::is_page_read(const v1::OperatorRequest& request) {
   return request.has_list_versions() || request.has_list_vessels() ||
-         request.has_export_account() || request.has_read_chat() || request.has_read_events();
+         request.has_export_account() || request.has_read_chat() || request.has_read_events() ||
+         request.has_find_approaches();
 }
 
 void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply) {
@@ -93,6 +96,10 @@ void OperatorReads::start_read(const v1::OperatorRequest& request, ReplyCallback
       return views_.list_vessels(request.list_vessels().listing(),
                                  UniverseTime(request.list_vessels().time()),
                                  wrap_in_operator_result(std::move(on_reply)));
+    case v1::OperatorRequest::kFindApproaches:
+      return views_.find_approaches(request.find_approaches().search(),
+                                    UniverseTime(request.find_approaches().time()),
+                                    wrap_in_operator_result(std::move(on_reply)));
     case v1::OperatorRequest::kGetAccount:
       return shards_.read_account(PlayerId(request.get_account().player_id()), std::move(on_reply));
     case v1::OperatorRequest::kExportAccount:

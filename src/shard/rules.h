@@ -49,6 +49,8 @@ struct Rules {
   bool tolerates_lowered_limits = version >= 3;
   bool tracks_former_clients = version >= 3;
 
+  bool enforces_authority = version >= 4;
+  bool hides_cargo_in_refusals = version >= 4;
   bool stores_flight_plans = version >= 4;
 };
 

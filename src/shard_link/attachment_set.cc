@@ -153,6 +153,7 @@ void AttachmentSet::on_login_granted(PlayerId player, const Login& login, const 
   grant.welcome.set_login_id(login.login_id);
   grant.first_login_id = login.first_login_id;
   grant.welcome.set_was_advanced(login.was_advanced);
+  grant.welcome.set_is_service(account.is_service);
   if (Attachment* attachment = append_message(login.origin, std::move(grant))) {
     attachment->claimed_login_ids.insert(login.login_id);
   } else {

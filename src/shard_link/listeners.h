@@ -23,7 +23,7 @@ class PlayerListener {
  public:
   virtual ~PlayerListener() = default;
 
-  // The login is committed. `welcome` has player_id, login_id, is_resumed and was_advanced.
+  // The login is committed. `welcome` has the fields that describe the account and login.
   virtual void on_login_granted(const v1::Welcome& welcome) = 0;
   // The last call: the login was refused, timed out, or has been fenced. The link's time is frozen
   // and unanswered requests get no reply. After a Logout request, this follows its reply.

@@ -98,8 +98,13 @@ void ViewService::finalize_refusal(const v1::Error& provisional, ReplyCallback o
 }
 
 void ViewService::list_vessels(const v1::ListVessels& request, UniverseTime time,
-                               ReplyCallback on_done) {
-  components_->reads.list_vessels(request, time, std::move(on_done));
+                               ReplyCallback on_done, const Searcher& searcher) {
+  components_->reads.list_vessels(request, time, searcher, std::move(on_done));
+}
+
+void ViewService::find_approaches(const v1::FindApproaches& request, UniverseTime time,
+                                  ReplyCallback on_done, const Searcher& searcher) {
+  components_->reads.find_approaches(request, time, searcher, std::move(on_done));
 }
 
 void ViewService::read_definition(const DefinitionReference& definition,

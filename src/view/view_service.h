@@ -10,6 +10,7 @@
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
 #include "view/output/delivery_waits.h"
+#include "view/reads/searcher.h"
 #include "view/view_options.h"
 #include "view/view_statistics.h"
 #include "view/viewer.h"
@@ -36,9 +37,12 @@ class ViewService {
   void report_frame_lateness(Duration lateness);
 
   // One-shot reads, which reflect every write acknowledged before the call. For a player, `time` is
-  // their time now; an operator may name any. They set Reply.vessel and .vessels.
+  // their time now; an operator may name any. They set Reply.vessel, .vessels and .approaches.
   void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done);
-  void list_vessels(const v1::ListVessels& request, UniverseTime time, ReplyCallback on_done);
+  void list_vessels(const v1::ListVessels& request, UniverseTime time, ReplyCallback on_done,
+                    const Searcher& searcher = {});
+  void find_approaches(const v1::FindApproaches& request, UniverseTime time, ReplyCallback on_done,
+                       const Searcher& searcher = {});
   // As get_vessel(), but ahead of other reads, because a write or its refusal waits for it.
   void get_vessel_for_write(VesselId vessel, UniverseTime time, ReplyCallback on_done);
   // It decides nothing about visibility: take `definition` from a version that the reader may see.

@@ -15,10 +15,11 @@ namespace subspace {
 
 struct VesselUpdate;
 
-// What the client asked for at login.
+// What the client asked for at login, and whose hidden cargo it may see.
 struct ViewerFeatures {
   bool accepts_degraded_views = false;
   bool accepts_differences = false;
+  PlayerId player;
 };
 
 struct FrameRequest {

@@ -218,6 +218,27 @@ async def test_requests_with_lost_replies_take_effect_once(player):
 
 
 @run_for_each_sdk
+async def test_filters_and_searches_for_approaches(player):
+    await player.log_in()
+    stamp, vessel = await player.driver.get_stamp(), make_vessel()
+    vessel.access.hides_cargo = vessel.access.is_unlisted = True
+    ship = (await player.send(v1.Launch(stamp=stamp, vessel=vessel))).write.vessel_id
+    vessel.kind = v1.VESSEL_KIND_STATION
+    station = (await player.send(v1.Launch(stamp=stamp, vessel=vessel))).write.vessel_id
+    kinds = [v1.VESSEL_KIND_DEBRIS, v1.VESSEL_KIND_STATION]
+    for max_altitude_m, expected in ((1e12, [station]), (0.0, [])):
+        reply = await player.send(v1.ListVessels(
+            owner_id=player.player_id, kinds=kinds,
+            apoapsis_altitude_m=v1.Bounds(max=max_altitude_m)))
+        assert [record.version.vessel_id for record in reply.vessels.vessels] == expected
+    reply = await player.send(
+        v1.FindApproaches(vessel_id=ship, duration_ms=60_000, max_distance_m=1, kinds=kinds))
+    (approach,) = reply.approaches.approaches
+    assert (approach.vessel.version.vessel_id, approach.distance_m) == (station, 0)
+    assert approach.vessel.version.attributes.access == vessel.access
+
+
+@run_for_each_sdk
 async def test_request_outlasts_ten_seconds_in_which_every_node_is_silent(player):
     await player.log_in()
     player.configure_link(drops_replies=True)

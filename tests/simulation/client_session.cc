@@ -110,8 +110,9 @@ void add_zero_request_counts(Counts& counts) {
   };
   add_kinds(*v1::Request::descriptor(), "acknowledged.");
   add_kinds(*v1::OperatorRequest::descriptor(), "acknowledged.operator_");
-  for (int code = 1; code <= v1::ErrorCode_MAX; ++code)
-    counts.try_emplace("error." + v1::ErrorCode_Name(code));
+  for (int code = 1; code <= v1::ErrorCode_MAX; ++code) {
+    if (v1::ErrorCode_IsValid(code)) counts.try_emplace("error." + v1::ErrorCode_Name(code));
+  }
 }
 
 }  // namespace subspace

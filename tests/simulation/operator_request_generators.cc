@@ -168,6 +168,7 @@ v1::Request generate_change_account(const RequestSource& source) {
       break;
     case 4:
       request.set_kick(true);
+      if (random.generate_bool(0.3)) request.set_is_service(random.generate_bool(0.5));
       break;
     default:
       request.set_advance_to_time(generate_time(source).value);

@@ -107,6 +107,10 @@ v1::Request generate_get_view_definitions(const RequestSource& source) {
   return make_request(request);
 }
 
+v1::VesselKind choose_kind(const RequestSource& source) {
+  return static_cast<v1::VesselKind>(source.random.generate_below(v1::VesselKind_ARRAYSIZE));
+}
+
 v1::Request generate_list_vessels(const RequestSource& source) {
   v1::ListVessels request;
   if (source.random.generate_bool(0.5)) {
@@ -117,6 +121,22 @@ v1::Request generate_list_vessels(const RequestSource& source) {
   if (source.random.generate_bool(0.3))
     request.set_after_vessel_id(source.world.choose_vessel().id.value);
   request.set_limit(choose_value(source.random, {0, 0, 2}));
+  if (source.random.generate_bool(0.3)) request.add_kinds(choose_kind(source));
+  if (source.random.generate_bool(0.2))
+    request.mutable_periapsis_altitude_m()->set_min(choose_value(source.random, {50e3, 399.9e3}));
+  if (source.random.generate_bool(0.2))
+    request.mutable_apoapsis_altitude_m()->set_max(choose_value(source.random, {400.2e3, 1e8}));
+  if (source.random.generate_bool(0.1)) request.mutable_inclination_deg()->set_max(60);
+  return make_request(request);
+}
+
+v1::Request generate_find_approaches(const RequestSource& source) {
+  v1::FindApproaches request;
+  request.set_vessel_id(source.world.choose_vessel().id.value);
+  request.set_duration_ms(choose_value(source.random, {1, 9'000, 9'000, 3'600'000}));
+  request.set_max_distance_m(choose_value(source.random, {100, 5'000, 100'000}));
+  request.set_limit(choose_value(source.random, {0, 2, 100}));
+  if (source.random.generate_bool(0.2)) request.add_kinds(choose_kind(source));
   return make_request(request);
 }
 
@@ -178,7 +198,8 @@ void add_player_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 8, generate_vessel_read<v1::GetVessel>);
   mix.add_varied(random, 3, generate_vessel_read<v1::GetDefinition>);
   mix.add_varied(random, 3, generate_get_view_definitions);
-  mix.add_varied(random, 3, generate_list_vessels);
+  mix.add_varied(random, 5, generate_list_vessels);
+  mix.add_varied(random, 3, generate_find_approaches);
   mix.add_varied(random, 20, generate_send_chat);
   mix.add_varied(random, 6, generate_join_channel);
   mix.add_varied(random, 1, generate_leave_channel);

@@ -1,11 +1,28 @@
 #include "simulation/run_config.h"
 
+#include "orbit/solar_system.h"
 #include "simulation/random_choice.h"
 
 namespace subspace {
 namespace {
 
 constexpr size_t kMaxDataNodeCount = 48;
+
+// The workload's states jump by metres to kilometres, so each limit refuses some of them.
+void add_authority(SeededRandom& random, v1::Settings& settings) {
+  settings.set_max_acceleration_m_s2(choose_value(random, {0, 20, 5'000, 5'000}));
+  settings.set_max_burn_ms(choose_value(random, {2'000, 120'000}));
+  settings.set_are_crashes_final(random.generate_bool(0.5));
+  if (random.generate_bool(0.5)) return;
+  for (const BodyId body : {kEarth, kMoon}) {
+    v1::LaunchSite& site = *settings.add_launch_sites();
+    site.set_body_id(body.value);
+    site.set_max_orbit_altitude_m(100'000'000);
+  }
+  v1::LaunchSite& site = *settings.add_launch_sites();
+  site.set_body_id(kEarth.value);
+  site.set_radius_m(500);
+}
 
 // Small enough that expiry, thinning and every cap take effect within seconds.
 v1::Settings generate_settings(SeededRandom& random) {
@@ -34,6 +51,7 @@ v1::Settings generate_settings(SeededRandom& random) {
   settings.set_max_page_size(choose_value(random, {7, 1000}));
   settings.set_exact_retention_ms(choose_value(random, {-1, -1, 1'000, 5'000}));
   settings.set_chat_retention_ms(choose_value(random, {-1, -1, -1, 4'000}));
+  if (random.generate_bool(0.25)) add_authority(random, settings);
   return settings;
 }
 

@@ -224,6 +224,8 @@ v1::AccessPolicy World::generate_access() {
   *access.mutable_trading() = generate_grant();
   if (random_.generate_bool(0.6))
     access.set_lead_limit_ms(choose_value(random_, {-1, -1, -1, 0, 2'000}));
+  access.set_hides_cargo(random_.generate_bool(0.2));
+  access.set_is_unlisted(random_.generate_bool(0.1));
   return access;
 }
 

@@ -5,6 +5,7 @@
 
 #include "bench/chat_actions.h"
 #include "bench/cluster_access.h"
+#include "bench/search_actions.h"
 #include "common/prefetch.h"
 
 namespace subspace::bench {
@@ -189,6 +190,8 @@ void Bot::run_action(Action action, MonotonicTime time) {
       return vessel_actions_.dock_at_station(time);
     case Action::kTrade:
       return vessel_actions_.trade_at_station(time);
+    case Action::kSearch:
+      return search_vessels(session_, pilot_.get_site(), time);
     case Action::kPlanFlight:
       return vessel_actions_.launch_planned_vessel(time);
     case Action::kChangeDefinition:

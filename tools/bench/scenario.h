@@ -34,11 +34,12 @@ enum class Action {
   kSync,
   kLogin,
   kPlanFlight,
+  kSearch,
   kCount
 };
 inline constexpr EnumNames<Action> kActionNames{
     "launch",       "remove", "dock", "trade", "change_definition", "get_definition",
-    "change_focus", "chat",   "sync", "login", "plan_flight"};
+    "change_focus", "chat",   "sync", "login", "plan_flight",       "search"};
 
 enum class ChannelKind { kGlobal, kRegional, kGroup, kDirect, kCount };
 inline constexpr EnumNames<ChannelKind> kChannelKindNames{"global", "regional", "group", "direct"};

@@ -83,6 +83,7 @@ StatusOr<CheckResult> check_record(const Record& record, const CheckOptions& opt
     check_history(run, run.vessels[index], thread_findings);
     check_events(run, run.vessels[index], thread_findings);
     check_permissions(run, run.vessels[index], thread_findings);
+    check_authority(run, run.vessels[index], thread_findings);
   });
   for (const auto& [hash, channel] : run.channels) check_channel(run, channel, findings);
   for (const auto& [player_id, player] : run.players) {

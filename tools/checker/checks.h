@@ -17,6 +17,8 @@ void check_events(const Run& run, const Vessel& vessel, Findings& findings);
 void check_range(const Run& run, const Version& event, const Version& other, Findings& findings);
 // Control, access and expected_sequence of accepted writes.
 void check_permissions(const Run& run, const Vessel& vessel, Findings& findings);
+// Launch sites, the acceleration limit and final crashes.
+void check_authority(const Run& run, const Vessel& vessel, Findings& findings);
 // Whether the sender of `write` may have taken control between `previous` and it.
 bool can_have_taken_control(const Vessel& vessel, const Outcome& previous, const Outcome& write);
 // A new login ends the writes of all earlier ones.

@@ -151,6 +151,9 @@ void compact_reply(v1::Reply& reply) {
     compact_version(*reply.mutable_vessel()->mutable_version());
   } else if (reply.has_vessels()) {
     compact_page(*reply.mutable_vessels());
+  } else if (reply.has_approaches()) {
+    for (v1::Approach& approach : *reply.mutable_approaches()->mutable_approaches())
+      compact_version(*approach.mutable_vessel()->mutable_version());
   } else if (reply.has_definition()) {
     reply.mutable_definition()->set_content(hash_definition(reply.definition().content()));
   } else if (reply.has_definitions()) {

@@ -107,6 +107,18 @@ Location Propagator::locate(const Motion& motion, int64_t state_time, const v1::
   return locate(motion, state_time, time);
 }
 
+Location Propagator::locate_coasting(Motion motion, int64_t state_time, const v1::FlightPlan* plan,
+                                     int64_t time) const {
+  if (!motion.has_thrust() || !list_leg_times(plan, state_time, time).empty())
+    return locate(motion, state_time, plan, time);
+  motion.thrust = {};
+  Location location = locate(motion, state_time, time);
+  const Location burnt_out =
+      locate(motion, state_time, std::min(time, state_time + kThrustDurationMs + 1));
+  location.is_ambiguous |= burnt_out.is_crashed || burnt_out.body_id != motion.body_id;
+  return location;
+}
+
 StateVector Propagator::locate_body(const Body& body, int64_t time) const {
   const double parent_mu = get_body(body.parent_id).mu;
   const Motion motion = round_to_motion(body.compute_initial_state(parent_mu), body.parent_id);

@@ -45,10 +45,15 @@ class Propagator {
   bool is_at_boundary(const Location& location, uint16_t body_id, int64_t time) const;
   // Contains every position of `motion`. Empty if it is unbounded or may escape its body.
   std::optional<Envelope> find_envelope(const Motion& motion) const;
+  // As locate(), without the thrust of `motion`. It is ambiguous while that postpones an impact or
+  // escape.
+  Location locate_coasting(Motion motion, int64_t state_time, const v1::FlightPlan* plan,
+                           int64_t time) const;
 
- private:
   bool has_body(uint16_t body_id) const { return body_id >= 1 && body_id <= bodies_.size(); }
   const Body& get_body(uint16_t body_id) const { return bodies_[body_id - 1]; }
+
+ private:
   // Relative to its parent.
   StateVector locate_body(const Body& body, int64_t time) const;
   Location locate_after_escape(const Body& body, const StateVector& state, int64_t escape_time,

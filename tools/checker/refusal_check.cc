@@ -76,7 +76,8 @@ uint64_t get_only_sought_vessel(const Outcome& request) {
   if (request.is_update) return named.front();
   const v1::Request& content = static_cast<const SentRequest&>(request).content;
   if (named.size() == 1 && !content.has_detach()) return named.front();
-  return std::max(content.get_vessel().vessel_id(), content.get_definition().vessel_id());
+  return std::max({content.get_vessel().vessel_id(), content.get_definition().vessel_id(),
+                   content.find_approaches().vessel_id()});
 }
 
 std::string refute_not_found(const Run& run, const Outcome& request, Read read) {

@@ -47,6 +47,8 @@ class RefusalReasons {
       case v1::TOO_FAR_AHEAD:
         return get_named_vessels(request_).empty() || can_lack_ownership();
       case v1::DOCKED:
+        if (content_.has_find_approaches())
+          return can_have(content_.find_approaches().vessel_id(), &v1::VesselAttributes::host_id);
         return can_any_vessel_have([](const v1::VesselAttributes& attributes) {
           return attributes.host_id() != 0 || !attributes.occupied_ports().empty();
         });

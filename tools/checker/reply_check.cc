@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checker/search_check.h"
+
 namespace subspace::checker {
 namespace {
 
@@ -103,19 +105,40 @@ void check_listed_body(const Run& run, const SentRequest& sent, const v1::Vessel
 bool must_be_listed(const Run& run, const Version& version, const v1::ListVessels& listing,
                     const Read& read) {
   if (version.is_removal() || version.message == nullptr || version.motion == nullptr) return false;
+  const int64_t earliest_time = std::max(read.time - read.lag_ms, version.stamp);
+  std::vector<int64_t> times = list_leg_times(version.plan, earliest_time, read.time);
+  times.insert(times.end(), {earliest_time, read.time});
+  for (const int64_t time : times) {
+    if (is_selected(run, version, listing, read.player_id, time) != true) return false;
+  }
   if (listing.has_owner_id()) return version.message->attributes().owner_id() == listing.owner_id();
   return find_central_body(run, version, read) == listing.body_id();
+}
+
+bool is_sampled(const Run& run, const SentRequest& sent) {
+  constexpr uint64_t kMaxScannedVessels = 100'000'000;
+  const uint64_t stride = run.listing_count * run.vessels.size() / kMaxScannedVessels + 1;
+  return hash_sample(run.options.sampling_seed, sent.player_id, sent.content.request_id()) %
+             stride ==
+         0;
+}
+
+void check_listed_conditions(const Run& run, const SentRequest& sent,
+                             const v1::VesselRecord& record, Findings& findings) {
+  const Vessel* vessel = run.find_vessel(record.version().vessel_id());
+  const Version* version =
+      vessel == nullptr ? nullptr : vessel->find_version(record.version().sequence());
+  if (version != nullptr && is_selected(run, *version, sent.content.list_vessels(), sent.player_id,
+                                        record.time()) == false) {
+    findings.report(kCompleteView, "{} lists {}, which is unlisted or fails the filter",
+                    describe(sent), describe(*version));
+  }
 }
 
 // Scans all vessels for one that belongs in the id range of `page` and is not there.
 void scan_listing(const Run& run, const SentRequest& sent, const v1::VesselPage& page, Read read,
                   Findings& findings) {
-  constexpr uint64_t kMaxScannedVessels = 100'000'000;
-  const uint64_t stride = run.listing_count * run.vessels.size() / kMaxScannedVessels + 1;
-  if (hash_sample(run.options.sampling_seed, sent.player_id, sent.content.request_id()) % stride !=
-      0) {
-    return;
-  }
+  if (!is_sampled(run, sent)) return;
   findings.add_count("scanned_listings");
   const v1::ListVessels& listing = sent.content.list_vessels();
   read.barrier = sent.sent_at;
@@ -128,7 +151,11 @@ void scan_listing(const Run& run, const SentRequest& sent, const v1::VesselPage&
         (page.next_after_vessel_id() == 0 || vessel.id <= page.next_after_vessel_id());
     if (!is_in_range || listed_ids.contains(vessel.id)) continue;
     const Candidates candidates = find_candidates(run, vessel, read);
+    // A keyframe that stands in for a candidate has a slightly different orbit.
+    const bool has_bounds = listing.has_periapsis_altitude_m() ||
+                            listing.has_apoapsis_altitude_m() || listing.has_inclination_deg();
     if (!candidates.can_be_absent && !candidates.has_gap &&
+        !(has_bounds && candidates.can_be_thinned) &&
         std::ranges::all_of(candidates.versions, [&](const Version& version) {
           return must_be_listed(run, version, listing, read);
         })) {
@@ -199,10 +226,20 @@ void check_reply(const Run& run, const Connection& connection, const Outcome& re
   if (reply.has_vessel()) check_vessel_record(run, sent, reply.vessel(), frame, findings);
   for (const v1::VesselRecord& record : reply.vessels().vessels()) {
     check_vessel_record(run, sent, record, frame, findings);
+    check_listed_conditions(run, sent, record, findings);
     if (sent.content.list_vessels().has_body_id())
       check_listed_body(run, sent, record, frame, findings);
   }
   if (reply.has_vessels()) scan_listing(run, sent, reply.vessels(), frame, findings);
+  for (const v1::Approach& approach : reply.approaches().approaches())
+    check_vessel_record(run, sent, approach.vessel(), frame, findings);
+  // Only an entry states the time of a search.
+  if (!reply.approaches().approaches().empty()) {
+    const Read read{"search", frame.player_id, reply.approaches().approaches(0).vessel().time(),
+                    frame.received_at, sent.sent_at};
+    check_approaches(run, sent.content.find_approaches(), reply.approaches(), read,
+                     is_sampled(run, sent), findings);
+  }
   if (reply.has_definition()) check_definition(run, sent, reply.definition(), frame, findings);
   check_definition_batch(run, sent, reply.definitions(), frame, findings);
 }

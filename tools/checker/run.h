@@ -209,6 +209,8 @@ struct Run {
   HashMap<uint64_t, Vessel*> vessels_by_id;
   std::map<uint64_t, Channel> channels;
   HashSet<uint64_t> erased_player_ids;
+  // The players whom an operator has asked to make a service, or whom a Welcome has called one.
+  HashSet<uint64_t> service_player_ids;
   // The players whose clocks may stop offline, or whose warps a kick or ban may have ended.
   HashSet<uint64_t> interruptible_player_ids;
   // Operator requests that advance accounts, and that set events.

@@ -43,6 +43,7 @@ void merge_run(Run& part, Run& run) {
   if (!part.epochs.empty()) run.settings = part.settings;
   run.epochs.merge(part.epochs);
   run.erased_player_ids.merge(part.erased_player_ids);
+  run.service_player_ids.merge(part.service_player_ids);
   run.group_memberships.merge(part.group_memberships);
   run.group_removals.merge(part.group_removals);
   move_elements(part.advances, run.advances);

@@ -90,6 +90,7 @@ class StreamLoader final : public StreamVisitor {
     connection.outcomes = &storage_.outcomes[{connection.player_id, connection.client_id}];
     connection.first_time = frame.universe_time;
     if (connection.player_id == 0) return;
+    if (frame.welcome->is_service()) run_.service_player_ids.insert(connection.player_id);
     run_.players[connection.player_id].connections.push_back(&connection);
     if (frame.clock && connection.login_sent_at < run_.origin_real_time) {
       run_.origin_real_time = connection.login_sent_at;
@@ -152,7 +153,7 @@ class StreamLoader final : public StreamVisitor {
     }
     if (is_clock_request(request)) run_.players[sent.player_id].clock_requests.push_back(&sent);
     if (request.has_send_chat()) get_channel(request.send_chat().channel()).sends.push_back(&sent);
-    if (request.has_list_vessels()) ++run_.listing_count;
+    if (request.has_list_vessels() || request.has_find_approaches()) ++run_.listing_count;
     if (request.has_set_focus()) ++run_.focus_request_count;
     if (request.has_join_channel()) get_channel(request.join_channel().channel());
     if (request.has_read_chat()) get_channel(request.read_chat().channel());
@@ -180,6 +181,8 @@ class StreamLoader final : public StreamVisitor {
       get_channel(operation.redact_chat().channel())
           .redaction_requests.insert(operation.redact_chat().sequence());
     }
+    if (operation.change_account().is_service())
+      run_.service_player_ids.insert(operation.change_account().player_id());
     if (operation.has_erase_account()) {
       run_.erased_player_ids.insert(operation.erase_account().player_id());
     }

@@ -6,6 +6,7 @@
 
 #include "checker/clock_check.h"
 #include "checker/clock_formula.h"
+#include "checker/privacy_check.h"
 
 namespace subspace::checker {
 namespace {
@@ -235,8 +236,9 @@ uint64_t ViewCheck::store_version(VersionDigest seen, const Read& read,
   if (vessel != nullptr && seen.attributes_hash == 0) {
     seen.attributes_hash = entry.attributes_hash;
     const Version* known = vessel->find_version(seen.sequence);
-    if (entry.sequence == 0 || (known != nullptr && known->is_retained &&
-                                known->attributes_hash != seen.attributes_hash)) {
+    if (entry.sequence == 0 ||
+        (known != nullptr && known->is_retained &&
+         get_visible_attributes_hash(*vessel, *known, read.player_id) != seen.attributes_hash)) {
       findings_.report(kCompleteView, "{} omits the new attributes of {}", describe(read),
                        describe(seen));
     }

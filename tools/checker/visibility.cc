@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "checker/clock_formula.h"
+#include "checker/privacy_check.h"
 
 namespace subspace::checker {
 namespace {
 
-bool matches_version(const VersionDigest& seen, const Version& known) {
+bool matches_version(const VersionDigest& seen, const Vessel& vessel, const Version& known,
+                     uint64_t player_id) {
   const auto is_compatible = [](uint32_t left, uint32_t right) {
     return left == right || left == 0 || right == 0;
   };
@@ -15,7 +17,8 @@ bool matches_version(const VersionDigest& seen, const Version& known) {
   // A STALE refusal gives a removal without its state and attributes.
   if (known.is_removal() && seen.attributes_hash == 0) return true;
   return is_compatible(seen.state_hash, known.state_hash) &&
-         is_compatible(seen.attributes_hash, known.attributes_hash) &&
+         is_compatible(seen.attributes_hash,
+                       get_visible_attributes_hash(vessel, known, player_id)) &&
          (!known.is_retained || seen.event_hash == known.event_hash);
 }
 
@@ -119,12 +122,13 @@ void check_seen_version(const Run& run, const VersionDigest& seen, const Read& r
   if (known == nullptr && (vessel == nullptr || !matches_dropped_write(run, *vessel, seen))) {
     findings.report(kDurable, "{} has {}, which does not read back", describe(read),
                     describe(seen));
-  } else if (known != nullptr && !matches_version(seen, *known)) {
+  } else if (known != nullptr && !matches_version(seen, *vessel, *known, read.player_id)) {
     findings.report(kDurable,
                     "{} has {} with state, attribute and event hashes {:x} {:x} {:x}, but the "
                     "history has {} with {:x} {:x} {:x}",
                     describe(read), describe(seen), seen.state_hash, seen.attributes_hash,
-                    seen.event_hash, describe(*known), known->state_hash, known->attributes_hash,
+                    seen.event_hash, describe(*known), known->state_hash,
+                    get_visible_attributes_hash(*vessel, *known, read.player_id),
                     known->event_hash);
   }
 }

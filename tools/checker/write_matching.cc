@@ -40,7 +40,8 @@ auto to_comparable(const v1::Grant& grant) {
 
 auto to_comparable(const v1::AccessPolicy& access) {
   return std::tuple(to_comparable(access.piloting()), to_comparable(access.docking()),
-                    to_comparable(access.trading()), access.lead_limit_ms());
+                    to_comparable(access.trading()), access.lead_limit_ms(), access.hides_cargo(),
+                    access.is_unlisted());
 }
 
 auto to_comparable(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {

@@ -12,6 +12,7 @@
 #include "common/check.h"
 #include "deployment/cluster_directory.h"
 #include "orbit/solar_system.h"
+#include "requests/timing.h"
 
 namespace subspace {
 namespace {
@@ -23,18 +24,6 @@ constexpr uint64_t kVesselsPerDefinition = 100;
 constexpr uint64_t kVesselsPerSubspace = 2000;
 constexpr size_t kDefinitionBytes = 20'000;
 constexpr int kPageSize = 100;
-
-double measure_ms(const auto& action) {
-  const auto start_time = std::chrono::steady_clock::now();
-  action();
-  return (std::chrono::steady_clock::now() - start_time) / 1.0ms;
-}
-
-void print_quantiles(std::string_view name, std::vector<double> times_ms) {
-  std::ranges::sort(times_ms);
-  fmt::print("{:<40} p50 {:7.2f} ms  p99 {:7.2f} ms\n", name, times_ms[times_ms.size() / 2],
-             times_ms[times_ms.size() * 99 / 100]);
-}
 
 void time_request(std::string_view name, const auto& send_request,
                   uint64_t sample_count = kSampleCount) {

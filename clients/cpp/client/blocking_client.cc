@@ -331,6 +331,10 @@ Result<v1::VesselPage> BlockingClient::list_vessels(const v1::ListVessels& reque
   return extract_result(call(request), &v1::Reply::vessels);
 }
 
+Result<v1::ApproachList> BlockingClient::find_approaches(const v1::FindApproaches& request) {
+  return extract_result(call(request), &v1::Reply::approaches);
+}
+
 Result<v1::Definition> BlockingClient::get_definition(VesselId vessel) {
   v1::GetDefinition request;
   request.set_vessel_id(vessel.value);

@@ -78,6 +78,7 @@ class BlockingClient final : private ClientListener {
   Result<> track(const std::vector<VesselId>& vessels);
   Result<v1::VesselRecord> get_vessel(VesselId vessel);
   Result<v1::VesselPage> list_vessels(const v1::ListVessels& request);
+  Result<v1::ApproachList> find_approaches(const v1::FindApproaches& request);
   Result<v1::Definition> get_definition(VesselId vessel);
 
   Result<v1::ChatResult> send_chat(const v1::Channel& channel, std::string text);

@@ -236,6 +236,10 @@ class Client:
     async def list_vessels(self, request: v1.ListVessels) -> v1.VesselPage:
         return (await self.send(request)).vessels
 
+    async def find_approaches(self, request: v1.FindApproaches) -> list[v1.Approach]:
+        """Returns the closest first."""
+        return list((await self.send(request)).approaches.approaches)
+
     async def get_definition(self, vessel_id: int) -> v1.Definition:
         return (await self.send(v1.GetDefinition(vessel_id=vessel_id))).definition
 

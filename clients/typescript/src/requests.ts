@@ -34,6 +34,7 @@ type KnownResults = Record<WriteKind, v1.WriteResult> &
     listSubspaces: v1.SubspacePage;
     getVessel: v1.VesselRecord;
     listVessels: v1.VesselPage;
+    findApproaches: v1.ApproachList;
     getDefinition: v1.Definition;
     getViewDefinitions: v1.DefinitionBatch;
     operatorRequest: v1.OperatorResult;

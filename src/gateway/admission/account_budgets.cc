@@ -16,7 +16,8 @@ v1::Error add_retry_delay(v1::Error error, Duration delay) {
 
 }  // namespace
 
-void AccountBudgets::load_state() {
+void AccountBudgets::load_state(bool is_service) {
+  is_service_ = is_service;
   const MonotonicTime now = context_.loop.get_time();
   const ClusterTime log_time = link_.get_log_time();
   std::ranges::transform(
@@ -26,12 +27,13 @@ void AccountBudgets::load_state() {
 }
 
 Refusal AccountBudgets::admit_read_request() {
-  const uint32_t rate = context_.settings.max_reads_per_second();
+  const uint32_t rate = get_limits().get_reads_per_second();
   const Duration debt = Duration(1s) / rate;
   if (const Duration delay = get_delay(kReadRateBudget, kBudgetBursts[kReadRateBudget] - debt);
       delay > 0s) {
-    return add_retry_delay(
-        make_error(v1::RATE_LIMITED, "reads exceed max_reads_per_second {}", rate), delay);
+    return add_retry_delay(make_error(v1::RATE_LIMITED, "reads exceed {}max_reads_per_second {}",
+                                      get_limits().get_prefix(), rate),
+                           delay);
   }
   add_debt(kReadRateBudget, debt);
   return {};
@@ -45,8 +47,8 @@ Refusal AccountBudgets::admit_stored_bytes(size_t byte_count) {
   if (const Duration delay = get_delay(kStorageBudget, max_debt); delay > 0s) {
     return add_retry_delay(
         make_error(v1::RATE_LIMITED,
-                   "storing {} more bytes exceeds the account's max_stored_bytes_per_hour {}",
-                   byte_count, context_.settings.max_stored_bytes_per_hour()),
+                   "storing {} more bytes exceeds the account's {}max_stored_bytes_per_hour {}",
+                   byte_count, get_limits().get_prefix(), get_limits().get_stored_bytes_per_hour()),
         delay);
   }
   add_debt(kStorageBudget, debt);
@@ -70,7 +72,7 @@ void AccountBudgets::charge_stored_bytes(size_t byte_count) {
 }
 
 void AccountBudgets::charge_cpu_time(Duration cost) {
-  add_debt(kCpuBudget, cost * (1s / 1us) / context_.settings.max_cpu_us_per_second());
+  add_debt(kCpuBudget, cost * (1s / 1us) / get_limits().get_cpu_us_per_second());
 }
 
 Duration AccountBudgets::get_cpu_delay(CpuUse use) {
@@ -80,8 +82,8 @@ Duration AccountBudgets::get_cpu_delay(CpuUse use) {
 v1::Error AccountBudgets::make_cpu_refusal(Duration delay) const {
   return add_retry_delay(
       make_error(v1::RATE_LIMITED,
-                 "the account's reads and landings exceed max_cpu_us_per_second {}",
-                 context_.settings.max_cpu_us_per_second()),
+                 "the account's reads and landings exceed {}max_cpu_us_per_second {}",
+                 get_limits().get_prefix(), get_limits().get_cpu_us_per_second()),
       delay);
 }
 
@@ -97,7 +99,7 @@ Duration AccountBudgets::get_delay(BudgetKind kind, Duration max_debt) {
 
 Duration AccountBudgets::convert_bytes_to_debt(size_t byte_count) const {
   const double hours = static_cast<double>(byte_count) /
-                       static_cast<double>(context_.settings.max_stored_bytes_per_hour());
+                       static_cast<double>(get_limits().get_stored_bytes_per_hour());
   return std::chrono::duration_cast<Duration>(hours * 1h);
 }
 

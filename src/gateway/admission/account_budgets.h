@@ -3,6 +3,7 @@
 #include <array>
 
 #include "gateway/gateway_context.h"
+#include "model/account_limits.h"
 #include "shard/accounts/budget_state.h"
 
 namespace subspace {
@@ -18,7 +19,7 @@ class AccountBudgets {
   AccountBudgets(GatewayContext& context, PlayerLink& link) : context_(context), link_(link) {}
 
   // Call it once the login is granted, before any other method.
-  void load_state();
+  void load_state(bool is_service);
 
   // These three charge a request that they admit.
   Refusal admit_read_request();
@@ -36,6 +37,7 @@ class AccountBudgets {
   v1::Error make_cpu_refusal(Duration delay) const;
 
  private:
+  AccountLimits get_limits() const { return {context_.settings, is_service_}; }
   Duration get_debt(BudgetKind kind) const;
   Duration get_delay(BudgetKind kind, Duration max_debt);
   Duration convert_bytes_to_debt(size_t byte_count) const;
@@ -43,6 +45,7 @@ class AccountBudgets {
 
   GatewayContext& context_;
   PlayerLink& link_;
+  bool is_service_ = false;
   // By BudgetKind: when the bucket is full again, and what the shard knows of that.
   std::array<MonotonicTime, kBudgetKindCount> full_times_{};
   std::array<MonotonicTime, kBudgetKindCount> reported_full_times_{};

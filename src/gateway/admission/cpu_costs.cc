@@ -18,8 +18,9 @@ Duration estimate_chat_cost(size_t message_count) {
 
 Duration estimate_read_cost(const v1::Reply& reply) {
   // A listing asks every node that feeds the gateway for a whole page.
-  const Duration listing_cost = 1ms + 12us * reply.vessels().vessels_size();
-  return (reply.has_vessels() ? listing_cost : estimate_lookup_cost(1)) +
+  const Duration listing_cost =
+      1ms + 12us * (reply.vessels().vessels_size() + reply.approaches().approaches_size());
+  return (reply.has_vessels() || reply.has_approaches() ? listing_cost : estimate_lookup_cost(1)) +
          estimate_chat_cost(reply.chat().messages_size()) +
          300ns * reply.subspaces().subspaces_size() + estimate_transfer_cost(reply.ByteSizeLong());
 }

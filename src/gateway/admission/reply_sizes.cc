@@ -20,6 +20,10 @@ size_t get_max_chat_message_bytes(const v1::Settings& settings) {
 }
 
 size_t get_max_page_bytes(const v1::Settings& settings, const v1::Request& request) {
+  if (request.has_find_approaches()) {
+    return std::max(request.find_approaches().limit(), kDefaultApproachCount) *
+           get_max_version_bytes(settings);
+  }
   const bool is_chat = request.has_read_chat();
   const size_t limit = is_chat ? request.read_chat().limit() : request.list_vessels().limit();
   const size_t count = limit == 0 ? settings.max_page_size() : limit;

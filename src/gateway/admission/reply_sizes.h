@@ -11,7 +11,7 @@ namespace subspace {
 
 size_t get_max_version_bytes(const v1::Settings& settings);
 size_t get_max_chat_message_bytes(const v1::Settings& settings);
-// `request` is a ListVessels or a ReadChat.
+// `request` is a ListVessels, a FindApproaches or a ReadChat.
 size_t get_max_page_bytes(const v1::Settings& settings, const v1::Request& request);
 
 }  // namespace subspace

@@ -6,6 +6,7 @@
 #include "common/prefetch.h"
 #include "gateway/connection/frame_codec.h"
 #include "gateway/connection/update_frame.h"
+#include "model/account_limits.h"
 #include "model/default_settings.h"
 #include "model/protocol.h"
 #include "model/welcome.h"
@@ -29,9 +30,9 @@ constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;
 
 // Twice what the rate limits admit: a client that merely exceeds one is told so by its refusals,
 // and only a flood is slowed down.
-TokenBucket<MonotonicTime> make_input_limiter(const v1::Settings& settings) {
-  const uint64_t rate = 2 * (uint64_t{settings.max_updates_per_second()} +
-                             settings.max_commands_per_second() + settings.max_reads_per_second());
+TokenBucket<MonotonicTime> make_input_limiter(const AccountLimits& limits) {
+  const uint64_t rate = 2 * (uint64_t{limits.get_updates_per_second()} +
+                             limits.get_commands_per_second() + limits.get_reads_per_second());
   return {Duration(1s) / rate, 5s};
 }
 
@@ -61,7 +62,7 @@ ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> tran
       context_(context),
       owner_(owner),
       transport_(std::move(transport)),
-      input_limiter_(make_input_limiter(context.settings)),
+      input_limiter_(make_input_limiter({context.settings})),
       receive_time_(context.loop.get_time()),
       send_time_(receive_time_),
       liveness_index_(context.liveness_timers.add_owner(*this)) {
@@ -84,6 +85,8 @@ void ClientConnection::send_welcome(v1::Welcome welcome, bool includes_bodies) {
   append_message_field(v1::ServerFrame::kWelcomeFieldNumber, welcome, pending_fields_);
   advertise_addresses();
   is_logged_in_ = true;
+  is_service_ = welcome.is_service();
+  input_limiter_ = make_input_limiter({context_.settings, is_service_});
   receive_time_ = context_.loop.get_time();
   transport_->set_handler(*this, kMaxClientFrameBytes);
   schedule_frame(Urgency::kImmediate);
@@ -109,7 +112,7 @@ void ClientConnection::send_reply(uint64_t request_id, const v1::Reply& reply) {
 
 void ClientConnection::announce_settings(const v1::Settings& previous) {
   if (transport_ == nullptr) return;
-  input_limiter_ = make_input_limiter(context_.settings);
+  input_limiter_ = make_input_limiter({context_.settings, is_service_});
   if (session_ != nullptr) session_->on_settings_changed(previous);
   if (!is_logged_in_) return;
   former_max_pending_requests_ =

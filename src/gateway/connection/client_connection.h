@@ -120,6 +120,7 @@ class ClientConnection final : private ConnectionHandler,
   // Encoded fields for the next frame.
   std::string pending_fields_;
   bool is_operator_ = false;
+  bool is_service_ = false;
   bool is_logged_in_ = false;
   bool has_unsent_addresses_ = false;
   bool has_unsent_standby_address_ = false;

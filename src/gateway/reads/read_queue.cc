@@ -31,6 +31,7 @@ ReadQueue::ReadQueue(GatewayContext& context, const ClientConnection& connection
                      PlayerLink& link, AccountBudgets& budgets, ReplySink send_reply)
     : context_(context),
       connection_(connection),
+      player_(player),
       link_(link),
       budgets_(budgets),
       send_reply_(std::move(send_reply)),
@@ -45,7 +46,7 @@ ReadQueue::~ReadQueue() {
 }
 
 void ReadQueue::add_request(const v1::Request& request) {
-  if (request.has_list_vessels() || request.has_read_chat()) {
+  if (request.has_list_vessels() || request.has_find_approaches() || request.has_read_chat()) {
     return add_read(pages_, request.request_id(),
                     std::bind_front(&ReadQueue::start_page_read, this, request));
   }
@@ -176,7 +177,8 @@ void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
       return context_.views.get_vessel(VesselId(request.get_vessel().vessel_id()), time,
                                        std::move(on_reply));
     case v1::Request::kListVessels:
-      return context_.views.list_vessels(request.list_vessels(), time, std::move(on_reply));
+    case v1::Request::kFindApproaches:
+      return start_search(request, std::move(on_reply));
     case v1::Request::kGetDefinition:
       definition_read_ = std::make_unique<DefinitionRead>(context_, budgets_, std::move(on_reply));
       return definition_read_->read_at_time(VesselId(request.get_definition().vessel_id()), time);
@@ -186,6 +188,20 @@ void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
       if (page_request.limit() == 0) page_request.set_limit(context_.settings.max_page_size());
       return channel_access_.read_page(page_request, std::move(on_reply));
   }
+}
+
+void ReadQueue::start_search(const v1::Request& request, ReplyCallback on_reply) {
+  const Searcher searcher{player_};
+  auto on_done = tasks_.guard(
+      [this, cost = searcher.cost, on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+        budgets_.charge_cpu_time(*cost);
+        on_reply(reply);
+      });
+  if (request.has_list_vessels())
+    return context_.views.list_vessels(request.list_vessels(), link_.get_time(), std::move(on_done),
+                                       searcher);
+  context_.views.find_approaches(request.find_approaches(), link_.get_time(), std::move(on_done),
+                                 searcher);
 }
 
 v1::Reply ReadQueue::list_subspaces(const v1::ListSubspaces& request) const {

@@ -21,7 +21,8 @@ class ReadQueue {
             PlayerLink& link, AccountBudgets& budgets, ReplySink send_reply);
   ~ReadQueue();
 
-  // GetPlayerClock, ListSubspaces, GetVessel, ListVessels, GetDefinition or ReadChat.
+  // GetPlayerClock, ListSubspaces, GetVessel, ListVessels, FindApproaches, GetDefinition or
+  // ReadChat.
   void add_request(const v1::Request& request);
   // GetViewDefinitions. `viewer` must outlive the queue.
   void add_view_request(const v1::Request& request, const Viewer& viewer);
@@ -61,6 +62,7 @@ class ReadQueue {
   void read_current_version(VesselId vessel, ReplyCallback on_reply);
   void start_page_read(const v1::Request& request, ReplyCallback on_reply);
   void start_read(const v1::Request& request, ReplyCallback on_reply);
+  void start_search(const v1::Request& request, ReplyCallback on_reply);
   v1::Reply list_subspaces(const v1::ListSubspaces& request) const;
 
   size_t unanswered_count_ = 0;
@@ -68,6 +70,7 @@ class ReadQueue {
   bool is_start_due_ = false;
   GatewayContext& context_;
   const ClientConnection& connection_;
+  const PlayerId player_;
   PlayerLink& link_;
   AccountBudgets& budgets_;
   ReplySink send_reply_;

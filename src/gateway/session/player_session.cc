@@ -47,7 +47,8 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
       budgets_(context, *link_),
       channels_(context, connection, identity.player, *link_, budgets_),
       initial_focus_(login.focus()),
-      viewer_features_{login.accepts_degraded_views(), login.accepts_differences()},
+      viewer_features_{login.accepts_degraded_views(), login.accepts_differences(),
+                       identity.player},
       requests_bodies_(login.requests_bodies()),
       reads_(
           context, connection, identity.player, *link_, budgets_,
@@ -66,7 +67,7 @@ PlayerSession::~PlayerSession() {
 
 // A login causes a landing, so it has to wait for the budget too.
 void PlayerSession::on_login_granted(const v1::Welcome& welcome) {
-  budgets_.load_state();
+  budgets_.load_state(welcome.is_service());
   const Duration delay = budgets_.get_cpu_delay(CpuUse::kLanding);
   if (delay == 0s) return send_welcome(welcome);
   welcome_timer_ =
@@ -153,6 +154,7 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
     case v1::Request::kTrack:
     case v1::Request::kGetVessel:
     case v1::Request::kListVessels:
+    case v1::Request::kFindApproaches:
     case v1::Request::kGetDefinition:
     case v1::Request::kGetViewDefinitions:
     case v1::Request::kJoinChannel:
@@ -321,14 +323,14 @@ void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kIm
 
 void PlayerSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
   // Any other reply holds what the player wrote, or what was read at their time.
-  if (!reply.has_error()) return connection_.send_reply(request_id, reply);
+  if (!needs_release(reply)) return connection_.send_reply(request_id, reply);
   may_have_other_requests_ = true;
   if (reply.error().code() == v1::STALE && !reply.error().has_current_version())
     return reads_.add_stale_refusal(request_id, reply.error());
   if (is_provisional_error(reply.error()))
     return reads_.add_provisional_refusal(request_id, reply.error());
   v1::Reply released = reply;
-  release_reply(link_->get_time(), released);
+  release_reply(link_->get_time(), player_, released);
   connection_.send_reply(request_id, released);
 }
 

@@ -235,9 +235,9 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
     }
     if (record.is_removed()) continue;
     SUBSPACE_ASSIGN_OR_RETURN(const Head head, unpack_head(record.packed_head, vessel));
-    for (const Tube& tube : make_current_tubes(system, *head.version, head.tubes)) {
-      entries.push_back({vessel, tube});
-    }
+    heads.get_dockings().record_head(*head.version);
+    const auto [tubes, kind_mask] = make_current_tubes(system, *head.version, head.tubes);
+    for (const Tube& tube : tubes) entries.push_back({vessel, tube, kind_mask});
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
   loaded.cache = RecordCache().merge_changes(std::move(cache_entries), summary.log_time,

@@ -39,7 +39,8 @@ HeadTable::HeadTable(const HeadTable& other)
       log_(other.log_),
       captured_(other.captured_),
       listing_changes_(other.listing_changes_),
-      live_vessel_count_(other.live_vessel_count_) {
+      live_vessel_count_(other.live_vessel_count_),
+      dockings_(other.dockings_) {
   other.active_.visit_entries([this](VesselId vessel, const auto& active) {
     active_[vessel] = std::make_unique<ActiveVessel>(*active);
   });
@@ -102,12 +103,12 @@ void HeadTable::record_removal(VesselId vessel) {
   max_removed_serial_ = std::max(max_removed_serial_, get_serial(vessel));
 }
 
-std::vector<Tube> HeadTable::get_current_tubes(VesselId vessel) const {
+CurrentTubes HeadTable::get_current_tubes(VesselId vessel) const {
   if (const ActiveVessel* active = find_active(vessel)) {
     return make_current_tubes(system_, *active->versions.get_last(), active->tubes);
   }
   const std::optional<Head> head = find_packed(vessel);
-  return head ? make_current_tubes(system_, *head->version, head->tubes) : std::vector<Tube>();
+  return head ? make_current_tubes(system_, *head->version, head->tubes) : CurrentTubes();
 }
 
 RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
@@ -139,6 +140,7 @@ void HeadTable::find_recently_listed(const ListingQuery& query, Membership membe
        entry != listing_changes_.end() && vessels.size() <= query.limit; ++entry) {
     const auto& [entry_membership, vessel] = entry->first;
     if (entry_membership != membership) return;
+    if (query.skips(vessel)) continue;
     const VersionRange range = find_versions({vessel, {query.time, query.time}}).range;
     if (!range.versions.empty() && is_listed(system_, query, *range.versions.front())) {
       vessels.push_back(vessel);
@@ -201,6 +203,7 @@ void HeadTable::record_listing_changes(const Version& version) {
 
 bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes) {
   const VesselId vessel = version->vessel;
+  if (!is_update_kind(version->write_kind)) dockings_.record_head(*version);
   ActiveVessel* active = activate(vessel);
   if (active == nullptr) {
     append_first_version(std::move(version));

@@ -12,6 +12,7 @@
 #include "common/id_map.h"
 #include "common/prefetch_pipeline.h"
 #include "common/slot.h"
+#include "history/heads/docking_index.h"
 #include "history/heads/packed_head.h"
 #include "history/heads/version_run.h"
 #include "history/reads/queries.h"
@@ -84,7 +85,10 @@ class HeadTable {
   VersionPtr borrow_head(VesselId vessel) const;
   // Covers what find_head() and an update access.
   void prefetch_head(VesselId vessel, PrefetchStage stage, User user) const;
-  std::vector<Tube> get_current_tubes(VesselId vessel) const;
+  CurrentTubes get_current_tubes(VesselId vessel) const;
+  // A loader must record each head that it inserts.
+  DockingIndex& get_dockings() { return dockings_; }
+  const DockingIndex& get_dockings() const { return dockings_; }
   RecentVersions find_versions(const VersionQuery& query) const;
   // Appends the members that `query` selects and that the stored memberships may lack, in order,
   // until `vessels` has more than query.limit.
@@ -166,6 +170,7 @@ class HeadTable {
   // The checkpoint_count_ when may_add_listing() last held, until that version is stored.
   absl::btree_map<std::pair<Membership, VesselId>, uint64_t> listing_changes_;
   uint64_t live_vessel_count_ = 0;
+  DockingIndex dockings_;
 };
 
 }  // namespace subspace

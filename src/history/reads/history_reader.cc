@@ -62,7 +62,7 @@ HistoryReader::HistoryReader(EventLoop& loop, KeyValueStore& store, const SolarS
   };
   const auto get_current_tubes = [find_heads](VesselId vessel) {
     const HeadTable* heads = find_heads(vessel);
-    return heads ? heads->get_current_tubes(vessel) : std::vector<Tube>();
+    return heads ? heads->get_current_tubes(vessel) : CurrentTubes();
   };
   const auto prefetch_tubes = [find_heads](VesselId vessel, PrefetchStage stage) {
     if (const HeadTable* heads = find_heads(vessel))
@@ -280,6 +280,8 @@ void HistoryReader::list_vessels(const ListingQuery& query, std::vector<ShardId>
   }
   std::ranges::sort(shards);
   std::erase_if(shards, [&](ShardId shard) { return shard < get_shard_id(query.after_vessel); });
+  if (std::holds_alternative<BodyId>(query.filter) && !query.conditions.is_empty())
+    return list_filtered_vessels(query, std::move(shards), std::move(on_done));
   std::vector<VesselId> recent;
   for (const Membership membership : get_memberships(query)) {
     std::vector<VesselId> members;
@@ -312,7 +314,14 @@ void HistoryReader::list_vessels(const ListingQuery& query, std::vector<ShardId>
         const VesselId last = candidates->next_after_vessel;
         std::ranges::copy_if(recent, std::back_inserter(candidates->vessels),
                              [&](VesselId vessel) { return last == VesselId() || vessel <= last; });
-        verify_listing(query, *std::move(candidates), std::move(on_done));
+        std::vector<VesselId>& vessels = candidates->vessels;
+        std::ranges::sort(vessels);
+        vessels.erase(std::ranges::unique(vessels).begin(), vessels.end());
+        if (vessels.size() > query.limit) {
+          vessels.resize(query.limit);
+          candidates->next_after_vessel = vessels.back();
+        }
+        verify_listing(query, *candidates, {}, std::move(on_done));
       });
 }
 
@@ -337,19 +346,13 @@ void HistoryReader::keep_scanned_run(uint64_t checkpoint_count,
   }
 }
 
-void HistoryReader::verify_listing(const ListingQuery& query, ListingCandidates candidates,
-                                   ResultCallback<ListingPage> on_done) {
-  std::vector<VesselId>& vessels = candidates.vessels;
-  std::ranges::sort(vessels);
-  vessels.erase(std::ranges::unique(vessels).begin(), vessels.end());
-  if (vessels.size() > query.limit) {
-    vessels.resize(query.limit);
-    candidates.next_after_vessel = vessels.back();
-  }
+void HistoryReader::verify_listing(const ListingQuery& query, const ListingCandidates& candidates,
+                                   Duration search_cost, ResultCallback<ListingPage> on_done) {
   std::vector<VersionQuery> queries;
-  for (const VesselId vessel : vessels) queries.push_back({vessel, {query.time, query.time}});
+  for (const VesselId vessel : candidates.vessels)
+    queries.push_back({vessel, {query.time, query.time}});
 
-  auto on_read = [this, query, next_after_vessel = candidates.next_after_vessel,
+  auto on_read = [this, query, search_cost, next_after_vessel = candidates.next_after_vessel,
                   on_done =
                       std::move(on_done)](StatusOr<std::vector<VersionRange>> ranges) mutable {
     if (!ranges.ok()) return on_done(ranges.status());
@@ -358,6 +361,12 @@ void HistoryReader::verify_listing(const ListingQuery& query, ListingCandidates 
       if (!range.versions.empty() && is_listed(system_, query, *range.versions.front())) {
         page.versions.push_back(std::move(range.versions.front()));
       }
+    }
+    const size_t omitted_count = ranges->size() - std::min(page.versions.size(), query.limit);
+    page.search_cost = search_cost + kVersionReadCost * omitted_count;
+    if (page.versions.size() > query.limit) {
+      page.versions.resize(query.limit);
+      page.next_after_vessel = page.versions.back()->vessel;
     }
     on_done(std::move(page));
   };

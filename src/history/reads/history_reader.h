@@ -17,6 +17,7 @@
 
 namespace subspace {
 
+class IndexScan;
 class Segment;
 class TubeIndex;
 struct ChangeBatch;
@@ -90,6 +91,17 @@ class HistoryReader {
   void list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
                     ResultCallback<ListingPage> on_done);
 
+  void find_approaches(ApproachQuery query, std::vector<ShardId> shards,
+                       ResultCallback<ApproachPage> on_done);
+  // Some of the hosts of `shards` that have visitors, and are not at `body` at `time`. The shards
+  // of this and the next must be attached.
+  std::vector<VesselId> find_hosts_elsewhere(BodyId body, UniverseTime time,
+                                             const std::vector<ShardId>& shards) const;
+  // As DockingIndex::append_visitors(), and sorted.
+  std::vector<VesselId> find_visitors(std::vector<VesselId> hosts, UniverseTime time,
+                                      ClusterTime decision_time,
+                                      const std::vector<ShardId>& shards) const;
+
   // One frame of model/definition_frame.h per query, which is empty if no retained version names
   // that definition. Without `awaits_object_store` it is also empty if it would have to be fetched.
   // `on_local_read` runs before `on_done`, and before any wait for the object store.
@@ -105,6 +117,7 @@ class HistoryReader {
   friend class ReadableShard;
   friend class ShardHistory;
 
+  struct ApproachSearch;
   struct VersionBatch;
 
   struct Attachment {
@@ -134,8 +147,15 @@ class HistoryReader {
   // `checkpoint_count` is that of the run's shard before the scan.
   void keep_scanned_run(uint64_t checkpoint_count,
                         const std::shared_ptr<const ScannedMemberships>& run);
-  void verify_listing(const ListingQuery& query, ListingCandidates candidates,
-                      ResultCallback<ListingPage> on_done);
+  // These three are in history_searches.cc.
+  void run_scan(std::shared_ptr<IndexScan> scan, std::vector<ShardId> shards,
+                Callback<void(Status)> on_done);
+  void list_filtered_vessels(const ListingQuery& query, std::vector<ShardId> shards,
+                             ResultCallback<ListingPage> on_done);
+  void verify_approaches(std::shared_ptr<ApproachSearch> search);
+  // `candidates` are sorted and distinct.
+  void verify_listing(const ListingQuery& query, const ListingCandidates& candidates,
+                      Duration search_cost, ResultCallback<ListingPage> on_done);
 
   EventLoop& loop_;
   KeyValueStore& store_;

@@ -107,7 +107,8 @@ class ListingScan {
       const auto read_interval = [&](const Cursor& cursor, VesselId vessel) {
         StatusOr<TimeInterval> interval = decode_membership_interval(cursor.get_value(), vessel);
         if (interval.ok()) run.entries.push_back({vessel, interval->start});
-        skip_count += interval.ok() && interval->start > query_.time ? 1 : 0;
+        skip_count +=
+            (interval.ok() && interval->start > query_.time) || query_.skips(vessel) ? 1 : 0;
         return interval;
       };
       const std::string prefix = make_membership_prefix(shard, membership);
@@ -169,7 +170,7 @@ class ListingScan {
 
   void add_vessel(VesselId vessel, TimeInterval interval, const Range& range) {
     if (interval.start > query_.time) return;
-    if (query_.time < interval.end) vessels_.push_back(vessel);
+    if (query_.time < interval.end && !query_.skips(vessel)) vessels_.push_back(vessel);
     if (is_exhausted(get_scan_count(range)) ||
         vessels_.size() - range.earlier_vessel_count >= query_.limit) {
       end_page_at(vessel);

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "history/reads/vessel_filter.h"
+#include "index/closest_approach.h"
 #include "model/version.h"
 
 namespace subspace {
@@ -69,11 +72,18 @@ struct SceneContacts {
 // A vessel is listed under the body that it orbits at `time`, after any escape. A docked visitor is
 // listed under every body; the caller selects by its host.
 struct ListingQuery {
+  bool skips(VesselId vessel) const { return std::ranges::binary_search(skipped_vessels, vessel); }
+
   std::variant<BodyId, PlayerId> filter;
   UniverseTime time;
   VesselId after_vessel;
   // At least 1.
   size_t limit = 1000;
+  VesselFilter conditions;
+  // What is unlisted for this player is omitted. Zero for an operator.
+  PlayerId reader;
+  // Sorted. The page may omit them.
+  std::vector<VesselId> skipped_vessels;
 };
 
 struct ListingPage {
@@ -82,6 +92,38 @@ struct ListingPage {
   // The page is complete up to this id, which is never that of a vessel launched after the query's
   // time. Zero if the page is complete to the end of the given shards.
   VesselId next_after_vessel;
+  // As ReadResponse.search_cost_us.
+  Duration search_cost{};
 };
+
+// As v1::FindApproaches.
+struct ApproachQuery {
+  VesselId vessel;
+  // Its path during `interval`, which starts at the reader's time.
+  std::vector<Tube> tubes;
+  TimeInterval interval;
+  double max_distance_m = 0;
+  // At least 1.
+  size_t limit = 1;
+  uint8_t kind_mask = kAllKindsMask;
+  PlayerId reader;
+};
+
+struct ApproachPage {
+  struct Entry {
+    VersionPtr version;
+    ClosestApproach approach;
+  };
+
+  // The closest first.
+  std::vector<Entry> entries;
+  Duration search_cost{};
+};
+
+// Estimates, from journal/decisions/searches.md. A version may have to be read from the store.
+inline constexpr Duration kIndexEntryCost = 25ns;
+inline constexpr Duration kProbeCost = 50us;
+inline constexpr Duration kOrbitTestCost = 1500ns;
+inline constexpr Duration kVersionReadCost = 10us;
 
 }  // namespace subspace

@@ -127,7 +127,10 @@ bool may_add_listing(const SolarSystem& system, const Version* previous, const V
 }
 
 bool is_listed(const SolarSystem& system, const ListingQuery& query, const Version& version) {
-  if (version.is_removal()) return false;
+  if (version.is_removal() || !query.conditions.selects_version(system, version, query.time) ||
+      !version.attributes->is_listed_for(query.reader)) {
+    return false;
+  }
   const auto* body = std::get_if<BodyId>(&query.filter);
   if (body == nullptr) return version.attributes->get_owner() == std::get<PlayerId>(query.filter);
   return version.attributes->is_docked() ||

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "history/heads/trajectory_end_checks.h"
+#include "history/reads/vessel_filter.h"
 #include "index/tube_format.h"
 #include "orbit/propagation.h"
 
@@ -146,12 +147,12 @@ bool end_head_motion(const SolarSystem& system, const Version& head, UniverseTim
   return has_new_tube;
 }
 
-std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,
-                                     const TubeState& state) {
+CurrentTubes make_current_tubes(const SolarSystem& system, const Version& head,
+                                const TubeState& state) {
   std::vector<Tube> tubes;
   if (has_tubes(head)) tubes = make_tubes(system, head.get_path(), {state.head_start, kEndOfTime});
   if (state.open_tube) tubes.push_back(*state.open_tube);
-  return tubes;
+  return {std::move(tubes), make_kind_mask(head.attributes->get_kind())};
 }
 
 }  // namespace subspace

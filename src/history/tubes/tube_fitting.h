@@ -30,8 +30,14 @@ bool advance_tubes(const SolarSystem& system, const Version& head, const Version
 bool end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
                      TubeState& state, std::vector<IndexEntry>& closed_tubes);
 
-// The tubes that are not closed.
-std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,
-                                     const TubeState& state);
+// The tubes of a vessel that are not closed.
+struct CurrentTubes {
+  std::vector<Tube> tubes;
+  // As in IndexEntry.
+  uint8_t kind_mask = kAllKindsMask;
+};
+
+CurrentTubes make_current_tubes(const SolarSystem& system, const Version& head,
+                                const TubeState& state);
 
 }  // namespace subspace

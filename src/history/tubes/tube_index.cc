@@ -106,7 +106,8 @@ void TubeIndex::mark_stale(VesselId vessel, const OrbitBand& band) {
 }
 
 void TubeIndex::refresh_vessel(VesselId vessel) {
-  heads_.replace_vessel(vessel, get_current_tubes_(vessel));
+  const auto [tubes, kind_mask] = get_current_tubes_(vessel);
+  heads_.replace_vessel(vessel, tubes, kind_mask);
   stale_vessels_.erase_vessel(vessel);
 }
 
@@ -151,6 +152,58 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
   start_query({scene, std::move(shards), std::move(on_done), limits});
 }
 
+bool TubeIndex::is_loading(const std::vector<ShardId>& shards) const {
+  return damaged_rebuild_count_ == past_.rebuild_count ||
+         std::ranges::find_first_of(shards, past_.loading_shards) != shards.end();
+}
+
+void TubeIndex::run_scan(std::shared_ptr<IndexScan> scan, std::vector<ShardId> shards,
+                         Callback<void(Status)> on_done) {
+  std::vector<VesselId> vessels;
+  const auto is_selected = make_shard_filter(shards, shard_count_);
+  for (const Tube& tube : scan->body_tubes)
+    std::ranges::copy_if(stale_vessels_.find_vessels(tube), std::back_inserter(vessels),
+                         is_selected);
+  scan->cost += kOrbitTestCost * std::ssize(vessels);
+  refresh_for_scan({std::move(scan), std::move(shards), std::move(on_done), std::move(vessels)});
+}
+
+void TubeIndex::refresh_for_scan(PendingScan pending) {
+  auto run_slice = [this, pending = std::move(pending)]() mutable {
+    std::vector<VesselId>& vessels = pending.stale_vessels;
+    if (vessels.empty()) return finish_scan(std::move(pending));
+    for (size_t count = 0; count < kDrainingRefreshSliceSize && !vessels.empty(); ++count) {
+      if (stale_vessels_.contains(vessels.back())) refresh_vessel(vessels.back());
+      vessels.pop_back();
+    }
+    refresh_for_scan(std::move(pending));
+  };
+  loop_.start_class_timer(SchedulingClass::kRead, 0ms, scope_.guard(std::move(run_slice)));
+}
+
+void TubeIndex::finish_scan(PendingScan pending) {
+  if (is_loading(pending.shards))
+    return pending.on_done(absl::UnavailableError("the orbit index is loading"));
+  auto is_selected = make_shard_filter(pending.shards, shard_count_);
+  HeadSegments segments = heads_.start_search(*pending.scan, is_selected);
+  scope_.run_in_background(
+      BackgroundQueue::kBulkRead,
+      [scan = std::move(pending.scan), segments = std::move(segments), past = past_.snapshot,
+       is_selected = std::move(is_selected)] {
+        scan->search_levels(*segments.levels, segments.newest, is_selected);
+        return past.run_query(*scan, is_selected);
+      },
+      [this, rebuild_count = past_.rebuild_count,
+       on_done = std::move(pending.on_done)](const Status& status) mutable {
+        if (status.ok()) return on_done(status);
+        if (rebuild_count == past_.rebuild_count) {
+          damaged_rebuild_count_ = rebuild_count;
+          on_damage_(rebuild_count, status);
+        }
+        on_done(absl::UnavailableError("the orbit index is being rebuilt"));
+      });
+}
+
 // Tubes cover the exact history, and a reader may be given keyframes instead.
 Tube TubeIndex::make_query_tube(const Tube& scene) const {
   return {scene.reference, scene.radius_m + position_tolerance_m_, scene.interval};
@@ -167,9 +220,7 @@ void TubeIndex::start_query(WaitingQuery request) {
     fail_query(std::move(request.on_done),
                absl::OutOfRangeError("the query exceeds QuerySize::kSmall"));
   };
-  if (damaged_rebuild_count_ == past_.rebuild_count ||
-      std::ranges::find_first_of(request.shards, past_.loading_shards) != request.shards.end())
-    return postpone();
+  if (is_loading(request.shards)) return postpone();
 
   const Tube tube = make_query_tube(request.scene);
   const bool must_be_small = request.limits.size == QuerySize::kSmall;

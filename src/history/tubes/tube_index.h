@@ -7,6 +7,8 @@
 #include "common/timer.h"
 #include "history/reads/queries.h"
 #include "history/reads/store_state.h"
+#include "history/tubes/index_scan.h"
+#include "history/tubes/tube_fitting.h"
 #include "index/band_table.h"
 #include "index/head_index.h"
 #include "index/query.h"
@@ -17,7 +19,7 @@ namespace subspace {
 // closed tubes.
 class TubeIndex {
  public:
-  using TubeSource = Callback<std::vector<Tube>(VesselId)>;
+  using TubeSource = Callback<CurrentTubes(VesselId)>;
   // A hint that the TubeSource is about to be called for a vessel.
   using TubePrefetcher = Callback<void(VesselId, PrefetchStage)>;
   using ContactCallback = Callback<void(StatusOr<SceneContacts>)>;
@@ -45,6 +47,10 @@ class TubeIndex {
 
   void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done,
                     SceneLimits limits = {});
+  // Passes the tubes of `shards` to `scan`, mostly on BackgroundQueue::kBulkRead. Unlike a query,
+  // it fails with kUnavailable while the closed tubes are loading.
+  void run_scan(std::shared_ptr<IndexScan> scan, std::vector<ShardId> shards,
+                Callback<void(Status)> on_done);
 
  private:
   struct WaitingQuery {
@@ -65,6 +71,17 @@ class TubeIndex {
     uint64_t rebuild_count = 0;
   };
 
+  struct PendingScan {
+    std::shared_ptr<IndexScan> scan;
+    std::vector<ShardId> shards;
+    Callback<void(Status)> on_done;
+    // Those that were stale at its start. Later writes are concurrent with the scan.
+    std::vector<VesselId> stale_vessels;
+  };
+
+  bool is_loading(const std::vector<ShardId>& shards) const;
+  void refresh_for_scan(PendingScan pending);
+  void finish_scan(PendingScan pending);
   void refresh_vessel(VesselId vessel);
   // Returns false if it stopped early, so that other tasks can run.
   bool refresh_for_query(std::vector<VesselId> vessels);

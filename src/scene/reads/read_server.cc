@@ -26,6 +26,29 @@ VersionQuery make_state_query(uint64_t vessel_id, int64_t time) {
   return {.vessel = VesselId(vessel_id), .interval = {UniverseTime(time), UniverseTime(time)}};
 }
 
+std::vector<ShardId> get_shards(const ReadRequest& request) {
+  return std::vector<ShardId>(request.shards().begin(), request.shards().end());
+}
+
+ApproachQuery make_approach_query(const SolarSystem& system, const ReadRequest& request) {
+  const v1::FindApproaches& search = request.approach_search().request();
+  const UniverseTime time(request.time());
+  const TimeInterval interval{time, time + Milliseconds(search.duration_ms()) + 1ms};
+  const std::vector<Motion> path = decode_legs(request.approach_search().path());
+  return {
+      .vessel = VesselId(search.vessel_id()),
+      .tubes = make_tubes(system, FlightPath{path.front(), std::span(path).subspan(1)}, interval),
+      .interval = interval,
+      .max_distance_m = static_cast<double>(search.max_distance_m()),
+      .limit = std::max(search.limit(), 1U),
+      .kind_mask = make_kind_mask(search.kinds()),
+      .reader = PlayerId(request.reader_id())};
+}
+
+void set_search_cost(Duration cost, internal::ReadResponse& response) {
+  response.set_search_cost_us(std::min<int64_t>(cost / 1us, UINT32_MAX));
+}
+
 size_t get_payload_bytes(const internal::ReadResponse& response) {
   size_t byte_count = response.versions().size();
   for (const std::string& frame : response.definition_frames()) byte_count += frame.size();
@@ -45,6 +68,8 @@ bool ReadServer::handle_request(Endpoint gateway, const ReadRequest& request) {
   if (request.shards().empty() || request.kind_case() == ReadRequest::KIND_NOT_SET) return false;
   const internal::ReadDefinitions& definitions = request.read_definitions();
   if (definitions.shards_size() != definitions.hashes_size()) return false;
+  if (request.has_approach_search() && request.approach_search().path().legs().empty())
+    return false;
   auto read = std::make_unique<Read>(Read{gateway, link_generations_[gateway.node], request,
                                           context_.loop.get_time() + kReadTimeout});
   ++context_.statistics.read_count;
@@ -56,9 +81,8 @@ bool ReadServer::handle_request(Endpoint gateway, const ReadRequest& request) {
     queue_definition_read(std::move(read));
     return true;
   }
-  const std::vector<ShardId> shards(request.shards().begin(), request.shards().end());
   context_.replicas.pass_read_barrier(
-      shards, scope_.guard([this, read = std::move(read)](bool has_passed) mutable {
+      get_shards(request), scope_.guard([this, read = std::move(read)](bool has_passed) mutable {
         if (!has_passed)
           return finish_read(std::move(read), absl::UnavailableError("the read barrier failed"));
         const bool is_urgent = read->request.is_for_write();
@@ -78,6 +102,8 @@ void ReadServer::start_read(ReadPtr read) {
   if (request.has_get_vessel()) return look_up_vessel(std::move(read));
   if (request.has_find_bodies()) return find_bodies(std::move(read));
   if (request.has_list_vessels()) return list_vessels(std::move(read));
+  if (request.has_find_hosts_elsewhere()) return find_hosts_elsewhere(std::move(read));
+  if (request.has_approach_search()) return find_approaches(std::move(read));
   if (request.has_list_versions()) return list_versions(std::move(read));
   queue_definition_read(std::move(read));
 }
@@ -157,14 +183,16 @@ void ReadServer::find_bodies(ReadPtr read) {
 }
 
 // Like a look-up, it waits for the intents from before its barrier.
-void ReadServer::list_vessels(ReadPtr read) {
+bool ReadServer::resolve_intents(ReadPtr& read) {
   const bool is_first_attempt = read->barrier_time == ClusterTime();
   ClusterTime resolved_time(std::numeric_limits<int64_t>::max());
   ClusterTime intent_time = resolved_time;
   for (const uint32_t shard : read->request.shards()) {
     const ReadableShard* replica = context_.replicas.find_replica(ShardId(shard));
-    if (replica == nullptr)
-      return finish_read(std::move(read), absl::UnavailableError("the replica has closed"));
+    if (replica == nullptr) {
+      finish_read(std::move(read), absl::UnavailableError("the replica has closed"));
+      return false;
+    }
     if (is_first_attempt)
       read->barrier_time = std::max(read->barrier_time, replica->get_log_time());
     resolved_time = std::min(resolved_time, replica->get_resolved_time());
@@ -173,23 +201,69 @@ void ReadServer::list_vessels(ReadPtr read) {
   const ClusterTime awaited_pair_time(read->request.awaited_pair_time());
   if (intent_time <= read->barrier_time ||
       (awaited_pair_time != ClusterTime() && resolved_time <= awaited_pair_time)) {
-    return await_intents(std::move(read));
+    await_intents(std::move(read));
+    return false;
   }
   read->answer.mutable_read()->set_resolved_time(resolved_time.value);
+  return true;
+}
 
+void ReadServer::find_hosts_elsewhere(ReadPtr read) {
+  if (!resolve_intents(read)) return;
+  const ReadRequest& request = read->request;
+  for (const VesselId host :
+       context_.history.find_hosts_elsewhere(BodyId(request.find_hosts_elsewhere().body_id()),
+                                             UniverseTime(request.time()), get_shards(request))) {
+    read->answer.mutable_read()->add_host_ids(host.value);
+  }
+  set_search_cost(kOrbitTestCost * read->answer.read().host_ids_size(),
+                  *read->answer.mutable_read());
+  finish_read(std::move(read));
+}
+
+void ReadServer::find_approaches(ReadPtr read) {
+  if (!resolve_intents(read)) return;
+  ApproachQuery query = make_approach_query(context_.history.get_solar_system(), read->request);
+  std::vector<ShardId> shards = get_shards(read->request);
+  auto on_done = [this, read = std::move(read)](const StatusOr<ApproachPage>& page) mutable {
+    if (!page.ok()) return finish_read(std::move(read), page.status());
+    internal::ReadResponse& response = *read->answer.mutable_read();
+    for (const auto& [version, approach] : page->entries) {
+      append_version_record(*version, true, *response.mutable_versions());
+      v1::Approach& message = *response.add_approaches();
+      message.set_time(approach.time.value);
+      message.set_distance_m(approach.distance_m);
+      message.set_relative_speed_m_s(approach.relative_speed_m_s);
+    }
+    set_search_cost(page->search_cost, response);
+    finish_read(std::move(read));
+  };
+  context_.history.find_approaches(std::move(query), std::move(shards),
+                                   scope_.guard(std::move(on_done)));
+}
+
+void ReadServer::list_vessels(ReadPtr read) {
+  if (!resolve_intents(read)) return;
   const v1::ListVessels& request = read->request.list_vessels();
   ListingQuery query{.filter = BodyId(request.body_id()),
                      .time = UniverseTime(read->request.time()),
                      .after_vessel = VesselId(request.after_vessel_id()),
-                     .limit = std::max(request.limit(), 1U)};
+                     .limit = std::max(request.limit(), 1U),
+                     .conditions = VesselFilter(request),
+                     .reader = PlayerId(read->request.reader_id())};
   if (request.has_owner_id()) query.filter = PlayerId(request.owner_id());
-  std::vector<ShardId> shards(read->request.shards().begin(), read->request.shards().end());
+  std::vector<ShardId> shards = get_shards(read->request);
+  const auto& host_ids = read->request.skipped_host_ids();
+  query.skipped_vessels = context_.history.find_visitors(
+      std::vector<VesselId>(host_ids.begin(), host_ids.end()), query.time,
+      ClusterTime(read->request.hosts_read_time()), shards);
   auto on_done = [this, read = std::move(read)](const StatusOr<ListingPage>& page) mutable {
     if (page.ok()) {
       const size_t count = add_versions(*read, page->versions);
       const VesselId next = count < page->versions.size() ? page->versions[count - 1]->vessel
                                                           : page->next_after_vessel;
       read->answer.mutable_read()->set_next_after_vessel_id(next.value);
+      set_search_cost(page->search_cost, *read->answer.mutable_read());
     }
     finish_read(std::move(read), page.status());
   };

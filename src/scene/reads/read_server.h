@@ -41,7 +41,11 @@ class ReadServer {
   // Starts `read` again after a delay, or fails it at its deadline.
   void await_intents(ReadPtr read);
   void find_bodies(ReadPtr read);
+  // For a read of whole shards. Returns false if it has taken `read`, to fail it or start it again.
+  bool resolve_intents(ReadPtr& read);
   void list_vessels(ReadPtr read);
+  void find_hosts_elsewhere(ReadPtr read);
+  void find_approaches(ReadPtr read);
   void list_versions(ReadPtr read);
   void read_range(ReadPtr read, const VersionQuery& query,
                   Callback<void(ReadPtr, const VersionRange&)> on_done);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/account_limits.h"
 #include "shard/requests/replies.h"
 
 namespace subspace {
@@ -98,9 +99,10 @@ Refusal charge_launch(Account& account, const GoodsList& new_goods, const v1::Se
         [time = account.clock.get_time(now)](UniverseTime stamp) { return stamp <= time; });
   }
   const size_t vessel_count = account.vessel_count + account.get_lists().future_removals.size();
-  if (vessel_count >= settings.max_vessels_per_account()) {
-    return make_error(v1::LIMIT_EXCEEDED, "vessel count {} exceeds max_vessels_per_account {}",
-                      vessel_count + 1, settings.max_vessels_per_account());
+  const AccountLimits limits{settings, account.is_service};
+  if (vessel_count >= limits.get_vessel_count()) {
+    return make_error(v1::LIMIT_EXCEEDED, "vessel count {} exceeds {}max_vessels_per_account {}",
+                      vessel_count + 1, limits.get_prefix(), limits.get_vessel_count());
   }
   SUBSPACE_RETURN_IF_REFUSED(charge_goods(account, new_goods, settings, now));
   ++account.vessel_count;
@@ -175,6 +177,7 @@ v1::Account describe_account(PlayerId player, const Account& account, ClusterTim
   }
   message.set_is_banned(get_ban(account).is_active(now));
   message.set_remaining_ban_ms(get_ban(account).get_remaining_ms(now));
+  message.set_is_service(account.is_service);
   message.set_is_muted(get_mute(account).is_active(now));
   message.set_remaining_mute_ms(get_mute(account).get_remaining_ms(now));
   message.set_stops_offline(account.stops_offline);

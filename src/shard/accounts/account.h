@@ -65,6 +65,9 @@ struct Account {
   FieldsSince<3> since_version_3;
   // The account has had no login, although a kick or an erasure has given it a `login_id`.
   bool awaits_first_login = false;
+
+  FieldsSince<4> since_version_4;
+  bool is_service = false;
 };
 
 // Charges one new vessel with `new_goods` to the quota and the allowances.

@@ -77,7 +77,14 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
   }
 
   change_restrictions(*account, request, context_.now);
-  if (request.kick() || request.is_banned()) logins_.revoke_login(player);
+  // A gateway learns of the role at login.
+  const bool changes_role = context_.rules.enforces_authority && request.has_is_service() &&
+                            request.is_service() != account->is_service;
+  if (changes_role) account->is_service = request.is_service();
+  // What a service has used would take hours to refill at a player's rates.
+  if (SessionState* session = changes_role ? players_.sessions.find_mutable(player) : nullptr)
+    session->update_limiter = session->command_limiter = session->refusal_limiter = {};
+  if (request.kick() || request.is_banned() || changes_role) logins_.revoke_login(player);
   if (groups != account->get_lists().groups) {
     account->get_mutable_lists().groups = std::move(groups);
     if (!request.remove_group_ids().empty()) logins_.revoke_group_controls(player);
@@ -96,7 +103,7 @@ Refusal AccountOperations::change_erased_account(const v1::ChangeAccount& reques
   Account* erased = players_.erased_accounts.find_mutable(player);
   if (erased == nullptr || !(erased->is_banned || erased->is_muted) ||
       !(request.has_is_banned() || request.has_is_muted()) || request.has_advance_to_time() ||
-      !request.add_group_ids().empty()) {
+      !request.add_group_ids().empty() || request.is_service()) {
     return make_unknown_player_error(player);
   }
   change_restrictions(*erased, request, context_.now);

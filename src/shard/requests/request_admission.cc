@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "model/account_limits.h"
 #include "model/validation.h"
 #include "shard/requests/replies.h"
 #include "shard/requests/request_kinds.h"
@@ -109,9 +110,12 @@ bool RequestAdmission::restore_payload(const Origin& origin, const SessionState&
 void RequestAdmission::decide_update(const Origin& origin, const UpdateCommand& command,
                                      const Account& account, SessionState& session) {
   const VesselUpdate& update = command.update;
-  const Actor actor{command.player, session.login->first_login_id, account.clock};
+  const Actor actor{.player = command.player,
+                    .first_login_id = session.login->first_login_id,
+                    .clock = account.clock,
+                    .is_service = account.is_service};
   uint64_t sequence = 0;
-  Refusal refusal = check_rate(session, true);
+  Refusal refusal = check_rate(account, session, true);
   if (!refusal) refusal = clocks_.check_stamp(account, session, update.motion.epoch);
   if (!refusal) refusal = vessels_.apply_update(actor, update, nullptr, sequence);
   if (refusal && vessels_.find_owner_to_read(actor, *refusal)) {
@@ -135,15 +139,17 @@ void RequestAdmission::admit_request(const Origin& origin, RequestCommand comman
     if (command.request.has_logout()) scheduler_.repeat_logout(command.key, *session);
     return;
   }
-  clocks_.extend_warp(player, players_.accounts.get(player), *session);
+  const Account& account = players_.accounts.get(player);
+  clocks_.extend_warp(player, account, *session);
   command.refusal = check_current_limits(context_, command);
   // A logout ends the login, so it cannot flood the log, and a refusal would keep the player
   // online.
   if (Refusal refusal =
           command.request.has_logout()
               ? Refusal()
-              : check_rate(*session, is_update && !has_plan_update(command.request))) {
-    const uint32_t rate = context_.settings.max_commands_per_second();
+              : check_rate(account, *session, is_update && !has_plan_update(command.request))) {
+    const uint32_t rate =
+        AccountLimits{context_.settings, account.is_service}.get_commands_per_second();
     if (!is_update && !session->refusal_limiter.take_token(context_.now, rate, kRefusalBurst)) {
       // Without a record, a retry might be applied, so this must not be a refusal.
       refusal->set_code(v1::OUTCOME_UNKNOWN);
@@ -205,13 +211,14 @@ bool RequestAdmission::answer_request_retry(const Origin& origin, SessionState& 
   return expiry.has_value();
 }
 
-Refusal RequestAdmission::check_rate(SessionState& session, bool is_update) const {
-  const v1::Settings& settings = context_.settings;
+Refusal RequestAdmission::check_rate(const Account& account, SessionState& session,
+                                     bool is_update) const {
+  const AccountLimits limits{context_.settings, account.is_service};
   const uint32_t rate =
-      is_update ? settings.max_updates_per_second() : settings.max_commands_per_second();
+      is_update ? limits.get_updates_per_second() : limits.get_commands_per_second();
   RateLimiter& limiter = is_update ? session.update_limiter : session.command_limiter;
   if (limiter.take_token(context_.now, rate, kRateBurst)) return std::nullopt;
-  return make_error(v1::RATE_LIMITED, "the request rate exceeds {} {}",
+  return make_error(v1::RATE_LIMITED, "the request rate exceeds {}{} {}", limits.get_prefix(),
                     is_update ? "max_updates_per_second" : "max_commands_per_second", rate);
 }
 

@@ -33,7 +33,7 @@ class RequestAdmission {
   // Both return false if the request is new. Otherwise `origin` gets its outcome, now or later.
   bool answer_update_retry(const Origin& origin, SessionState& session, uint64_t update_number);
   bool answer_request_retry(const Origin& origin, SessionState& session, const RequestKey& key);
-  Refusal check_rate(SessionState& session, bool is_update) const;
+  Refusal check_rate(const Account& account, SessionState& session, bool is_update) const;
   void decide_update(const Origin& origin, const UpdateCommand& command, const Account& account,
                      SessionState& session);
 

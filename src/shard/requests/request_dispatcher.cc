@@ -5,6 +5,7 @@
 #include "shard/chat/channel_key.h"
 #include "shard/requests/replies.h"
 #include "shard/requests/request_kinds.h"
+#include "shard/vessels/authority_rules.h"
 #include "shard/vessels/goods.h"
 
 namespace subspace {
@@ -86,6 +87,8 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   }
   const ShardId shard = get_vessel_shard(pending.command);
   SUBSPACE_RETURN_IF_REFUSED(mailboxes_.check_capacity(shard));
+  if (request.has_launch() && !account.is_service)
+    SUBSPACE_RETURN_IF_REFUSED(check_launch(context_, request.launch()));
   if (creates_vessel(request)) {
     SUBSPACE_RETURN_IF_REFUSED(charge_launch(players_.accounts.get_mutable(player),
                                              request.launch().vessel().cargo(), context_.settings,
@@ -94,6 +97,7 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   if (grants_control(request)) session.login->control_shards.insert(shard);
   const std::set<GroupId>& groups = account.get_lists().groups;
   Actor actor{player, pending.first_login_id, account.clock, {groups.begin(), groups.end()}};
+  actor.is_service = account.is_service;
   mailboxes_.send(
       shard,
       VesselRequest{std::move(actor), pending.correlation_id, request, {}, pending.host_reading});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard/vessels/goods.h"
+#include "shard/vessels/hidden_cargo.h"
 
 namespace subspace {
 namespace {
@@ -56,16 +57,26 @@ Refusal exchange_goods(const WriteContext& write, const v1::Trade& trade,
   const v1::Settings& settings = write.settings;
   const uint32_t host_limit = get_max_goods_count(host.cargo(), settings, write.rules);
   const uint32_t visitor_limit = get_max_goods_count(visitor.cargo(), settings, write.rules);
+  const auto pay = [&](VesselId id, v1::VesselAttributes& payer, const GoodsList& goods) {
+    return attribute_cargo_refusal(write, id, payer,
+                                   remove_goods(*payer.mutable_cargo(), goods, lot_count));
+  };
+  const auto receive = [&](VesselId id, v1::VesselAttributes& payee, const GoodsList& goods,
+                           uint32_t limit) {
+    return attribute_cargo_refusal(
+        write, id, payee, add_goods(*payee.mutable_cargo(), goods, lot_count, settings, limit));
+  };
+  // Otherwise a buyer who cannot complete any trade could measure the stock by its refusals.
+  if (is_cargo_hidden(write, host)) {
+    v1::VesselAttributes trial = visitor;
+    SUBSPACE_RETURN_IF_REFUSED(pay(visitor_id, trial, offer->takes()));
+    SUBSPACE_RETURN_IF_REFUSED(receive(visitor_id, trial, offer->gives(), visitor_limit));
+  }
   // Both pay before either receives, so nobody pays with goods from this same trade.
-  SUBSPACE_RETURN_IF_REFUSED(
-      attribute_refusal(host_id, remove_goods(*host.mutable_cargo(), offer->gives(), lot_count)));
-  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      visitor_id, remove_goods(*visitor.mutable_cargo(), offer->takes(), lot_count)));
-  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      host_id, add_goods(*host.mutable_cargo(), offer->takes(), lot_count, settings, host_limit)));
-  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      visitor_id,
-      add_goods(*visitor.mutable_cargo(), offer->gives(), lot_count, settings, visitor_limit)));
+  SUBSPACE_RETURN_IF_REFUSED(pay(host_id, host, offer->gives()));
+  SUBSPACE_RETURN_IF_REFUSED(pay(visitor_id, visitor, offer->takes()));
+  SUBSPACE_RETURN_IF_REFUSED(receive(host_id, host, offer->takes(), host_limit));
+  SUBSPACE_RETURN_IF_REFUSED(receive(visitor_id, visitor, offer->gives(), visitor_limit));
   if (!offer->is_standing()) host.mutable_offers()->erase(offer);
   return std::nullopt;
 }

@@ -38,6 +38,8 @@ struct Actor {
   FieldsSince<2> since_version_2;
   // Those that were read for the lead limits of this request.
   std::vector<OwnerClock> owner_clocks;
+  FieldsSince<4> since_version_4;
+  bool is_service = false;
 };
 
 // A visitor that has left by a Detach, but that its host's head still lists.

@@ -5,6 +5,7 @@
 #include "shard/records/payload_patch.h"
 #include "shard/requests/replies.h"
 #include "shard/requests/request_kinds.h"
+#include "shard/vessels/authority_rules.h"
 #include "shard/vessels/write_rules.h"
 
 namespace subspace {
@@ -24,6 +25,8 @@ Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& upda
   const VesselSnapshot vessel =
       vessels_.read_vessel(update.vessel, actor.player, vessels_.borrow_head(update.vessel));
   SUBSPACE_RETURN_IF_REFUSED(check_update(write, vessel, update));
+  SUBSPACE_RETURN_IF_REFUSED(check_next_state(write, *vessel.head, update.motion,
+                                              plan ? *plan : v1::FlightPlan::default_instance()));
   sequence = vessel.head->sequence + 1;
   vessels_.append_update(write, vessel, update, plan);
   return std::nullopt;

@@ -3,7 +3,9 @@
 #include "model/validation.h"
 #include "shard/clocks/lead_limit.h"
 #include "shard/requests/request_kinds.h"
+#include "shard/vessels/authority_rules.h"
 #include "shard/vessels/goods.h"
+#include "shard/vessels/hidden_cargo.h"
 
 namespace subspace {
 namespace {
@@ -45,8 +47,9 @@ Refusal decide_separation(const WriteContext& write, const VesselSnapshot& vesse
   if (request.part().has_access() || !request.part().offers().empty()) {
     SUBSPACE_RETURN_IF_REFUSED(check_right(write.actor, vessel.id, parent, Right::kOwnership));
   }
-  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      vessel.id, remove_goods(*parent.mutable_cargo(), request.part().cargo(), 1)));
+  SUBSPACE_RETURN_IF_REFUSED(attribute_cargo_refusal(
+      write, vessel.id, parent, remove_goods(*parent.mutable_cargo(), request.part().cargo(), 1)));
+  SUBSPACE_RETURN_IF_REFUSED(check_separated_states(write, *vessel.head, request));
   decision.draft.set_state(request.state());
   if (write.rules.stores_flight_plans) decision.draft.set_flight_plan(request.flight_plan());
 
@@ -145,8 +148,9 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
       draft.attributes.set_name(request.rename().name());
       return std::nullopt;
     case v1::Request::kDiscardCargo:
-      return attribute_refusal(vessel.id, remove_goods(*draft.attributes.mutable_cargo(),
-                                                       request.discard_cargo().goods(), 1));
+      return attribute_cargo_refusal(
+          write, vessel.id, draft.attributes,
+          remove_goods(*draft.attributes.mutable_cargo(), request.discard_cargo().goods(), 1));
     default:
       decide_access(vessel, request.set_access().access(), decision);
       return std::nullopt;

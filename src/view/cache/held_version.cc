@@ -6,6 +6,7 @@
 
 #include "common/prefetch.h"
 
+#include "model/privacy.h"
 #include "model/vessel_update.h"
 
 namespace subspace {
@@ -72,7 +73,17 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   for (const Motion& leg : attributes->plan.get_legs()) {
     if (!system_.find_body(leg.body)) return nullptr;
   }
+  if (scratch_.access().hides_cargo()) {
+    scratch_.clear_cargo();
+    attributes->redaction = std::make_unique<HeldAttributes::Redaction>(
+        scratch_.SerializeAsString(), list_trusted_players(scratch_));
+  }
   return attributes;
+}
+
+const std::string& HeldAttributes::get_encoded_for(PlayerId reader) const {
+  const bool is_hidden = redaction && std::ranges::count(redaction->trusted_players, reader) == 0;
+  return is_hidden ? redaction->encoded : encoded;
 }
 
 [[gnu::flatten]] HeldVersionPtr VersionDecoder::decode_version(const VersionRecord& record,

@@ -23,6 +23,15 @@ struct VesselUpdate;
 inline constexpr Milliseconds kMovingDuration = 2s;
 
 struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thread_unsafe_counter> {
+  struct Redaction {
+    // Without the cargo.
+    std::string encoded;
+    std::vector<PlayerId> trusted_players;
+  };
+
+  // What `reader` may be sent.
+  const std::string& get_encoded_for(PlayerId reader) const;
+
   // An update reads only these two, which share a cache line with the reference count.
   bool has_visitors = false;
   VesselId host;
@@ -31,6 +40,8 @@ struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thre
   // Sorted.
   std::vector<VesselId> visitors;
   PlanLegs plan;
+  // Null unless the cargo is hidden.
+  std::unique_ptr<const Redaction> redaction;
 };
 
 using HeldAttributesPtr = boost::intrusive_ptr<const HeldAttributes>;

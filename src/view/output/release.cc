@@ -10,6 +10,7 @@
 
 #include "common/bytes.h"
 #include "model/attribute_parts.h"
+#include "model/privacy.h"
 #include "model/version_difference.h"
 #include "subspace/v1/request.pb.h"
 #include "view/cache/held_version.h"
@@ -130,16 +131,17 @@ void visit_difference(const HeldVersion& base, const HeldVersion& next, const au
 
 }  // namespace
 
-ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time) {
+ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time,
+                                PlayerId player) {
   SUBSPACE_CHECK(is_releasable(version.stamp, player_time));
-  return ReleasedVersion(version);
+  return {version, player};
 }
 
 [[gnu::flatten]] void ReleasedVersion::append_message(bool has_attributes,
                                                       std::string& output) const {
   const VersionEncoding encoding(version_);
   std::optional<std::string_view> attributes;
-  if (has_attributes) attributes = version_.attributes->encoded;
+  if (has_attributes) attributes = version_.attributes->get_encoded_for(player_);
   append_fields(
       encoding.get_size(), [&](FieldWriter fields) { encoding.write_fields(fields); }, attributes,
       output);
@@ -150,8 +152,9 @@ void ReleasedVersion::append_relative_message(const HeldVersion& base, bool is_i
   std::optional<std::string_view> attributes;
   std::optional<std::string_view> cargo;
   if (!is_in_view || !have_equal_attributes(&base, version_))
-    attributes = version_.attributes->encoded;
-  if (is_in_view && attributes) cargo = find_changed_cargo(base.attributes->encoded, *attributes);
+    attributes = version_.attributes->get_encoded_for(player_);
+  if (is_in_view && attributes)
+    cargo = find_changed_cargo(base.attributes->get_encoded_for(player_), *attributes);
   visit_difference(base, version_, [&](std::string_view record) {
     const auto encode_fields = [&](auto fields) {
       fields.add_varint(Message::kWriteKindFieldNumber, version_.write_kind);
@@ -171,18 +174,36 @@ void ReleasedVersion::append_difference(const HeldVersion& base, std::string& ou
 
 v1::VesselVersion release_message(const HeldVersion& version, UniverseTime player_time) {
   std::string released;
-  release_version(version, player_time).append_message(true, released);
+  release_version(version, player_time, PlayerId()).append_message(true, released);
   const std::string_view encoded = ByteReader(released).read_length_prefixed();
   v1::VesselVersion message;
   SUBSPACE_CHECK(message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())));
   return message;
 }
 
-void release_reply(UniverseTime player_time, v1::Reply& reply) {
+void release_reply(UniverseTime player_time, PlayerId player, v1::Reply& reply) {
   if (reply.error().has_current_version() &&
       !is_releasable(UniverseTime(reply.error().current_version().stamp()), player_time)) {
     reply.mutable_error()->clear_current_version();
   }
+  if (reply.error().has_current_version())
+    redact_cargo(player, *reply.mutable_error()->mutable_current_version());
+  if (reply.has_vessel()) redact_cargo(player, *reply.mutable_vessel()->mutable_version());
+  for (int index = 0; index < reply.vessels().vessels_size(); ++index)
+    redact_cargo(player, *reply.mutable_vessels()->mutable_vessels(index)->mutable_version());
+  for (int index = 0; index < reply.approaches().approaches_size(); ++index) {
+    v1::Approach& approach = *reply.mutable_approaches()->mutable_approaches(index);
+    redact_cargo(player, *approach.mutable_vessel()->mutable_version());
+  }
+}
+
+bool needs_release(const v1::Reply& reply) {
+  const auto hides_cargo = [](const v1::VesselRecord& record) {
+    return record.version().attributes().access().hides_cargo();
+  };
+  return reply.has_error() || reply.has_approaches() ||
+         (reply.has_vessel() && hides_cargo(reply.vessel())) ||
+         (reply.has_vessels() && std::ranges::any_of(reply.vessels().vessels(), hides_cargo));
 }
 
 }  // namespace subspace

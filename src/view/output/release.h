@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "common/ids.h"
 #include "common/time.h"
 
 namespace subspace {
@@ -30,20 +31,28 @@ class ReleasedVersion {
   void append_difference(const HeldVersion& base, std::string& output) const;
 
  private:
-  friend ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time);
-  explicit ReleasedVersion(const HeldVersion& version) : version_(version) {}
+  friend ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time,
+                                         PlayerId player);
+  ReleasedVersion(const HeldVersion& version, PlayerId player)
+      : version_(version), player_(player) {}
 
   const HeldVersion& version_;
+  PlayerId player_;
 };
 
-// The only way to encode a held version. It aborts rather than release one early.
-ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time);
+// The only way to encode a held version. It aborts rather than release one early, and omits a cargo
+// that is hidden from `player`.
+ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time,
+                                PlayerId player);
 
-// release_version(), with attributes, for a reply.
+// release_version(), with all attributes, for a reply.
 v1::VesselVersion release_message(const HeldVersion& version, UniverseTime player_time);
 
 // Pass every reply to a player through this, with the time that its frame states. A STALE error
-// whose current version is not releasable loses that version.
-void release_reply(UniverseTime player_time, v1::Reply& reply);
+// whose current version is not releasable loses that version, and any version loses a cargo that is
+// hidden from `player`.
+void release_reply(UniverseTime player_time, PlayerId player, v1::Reply& reply);
+// False only if release_reply() leaves `reply` as it is.
+bool needs_release(const v1::Reply& reply);
 
 }  // namespace subspace

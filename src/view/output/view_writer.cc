@@ -68,7 +68,7 @@ size_t ViewWriter::append_update(ViewContext& context, const ViewHeader& header,
 void ViewWriter::append_version(const ViewChange& change, UniverseTime player_time,
                                 std::string& frame, std::string& differences) {
   const HeldVersion& next = *change.next;
-  const ReleasedVersion released = release_version(next, player_time);
+  const ReleasedVersion released = release_version(next, player_time, features_.player);
   const bool has_attributes = !have_equal_attributes(change.sent.get(), next);
   if (features_.accepts_differences && !has_attributes && !next.is_event)
     return released.append_difference(*change.sent, differences);
@@ -114,10 +114,10 @@ void ViewWriter::append_other_fields(const v1::Settings& settings, const v1::Foc
   update.AppendToString(&frame);
 }
 
-void append_tracked_version(const HeldVersion& version, UniverseTime player_time,
+void append_tracked_version(const HeldVersion& version, UniverseTime player_time, PlayerId player,
                             std::string& frame) {
   frame.push_back(kMessageTag<v1::ServerFrame::kTrackedVersionsFieldNumber>);
-  release_version(version, player_time).append_message(true, frame);
+  release_version(version, player_time, player).append_message(true, frame);
 }
 
 }  // namespace subspace

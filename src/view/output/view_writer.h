@@ -34,6 +34,8 @@ class ViewWriter {
  public:
   explicit ViewWriter(ViewerFeatures features) : features_(features) {}
 
+  PlayerId get_player() const { return features_.player; }
+
   const ViewHeader& get_sent_header() const { return sent_header_; }
   bool is_worth_sending(const ViewHeader& header) const;
 
@@ -55,7 +57,7 @@ class ViewWriter {
   std::unique_ptr<DepartureRing> departures_;
 };
 
-void append_tracked_version(const HeldVersion& version, UniverseTime player_time,
+void append_tracked_version(const HeldVersion& version, UniverseTime player_time, PlayerId player,
                             std::string& frame);
 
 }  // namespace subspace

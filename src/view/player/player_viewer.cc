@@ -259,7 +259,9 @@ void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
     delivery_count += writer_.append_update(
         context_, plan.header, writes_landing ? &focus_ : nullptr, changes, time, frame);
   }
-  if (tracker_) delivery_count += tracker_->append_changes(plan.tracker_scope, time, frame);
+  if (tracker_)
+    delivery_count +=
+        tracker_->append_changes(plan.tracker_scope, time, writer_.get_player(), frame);
 
   is_frame_requested_ = false;
   schedule_wake();

@@ -85,13 +85,14 @@ bool Tracker::has_changes(ChangeScope scope) const {
   return false;
 }
 
-size_t Tracker::append_changes(ChangeScope scope, UniverseTime player_time, std::string& frame) {
+size_t Tracker::append_changes(ChangeScope scope, UniverseTime player_time, PlayerId player,
+                               std::string& frame) {
   size_t version_count = 0;
   for (RowIndex row = 0; row < vessels_.size(); ++row) {
     if (!has_change(row, scope)) continue;
     vessels_[row].sent = cursors_.get_rows()[row].version;
     if (vessels_[row].sent) {
-      append_tracked_version(*vessels_[row].sent, player_time, frame);
+      append_tracked_version(*vessels_[row].sent, player_time, player, frame);
     } else {
       frame.push_back(kMessageTag<v1::ServerFrame::kTrackedVersionsFieldNumber>);
       append_length_prefixed(

@@ -27,7 +27,8 @@ class Tracker final : private CursorTable::Owner {
 
   bool has_changes(ChangeScope scope) const;
   // Appends ServerFrame.tracked_versions, and returns their number.
-  size_t append_changes(ChangeScope scope, UniverseTime player_time, std::string& frame);
+  size_t append_changes(ChangeScope scope, UniverseTime player_time, PlayerId player,
+                        std::string& frame);
 
  private:
   struct TrackedVessel {

@@ -51,7 +51,7 @@ void ReadClient::accept_response(internal::ReadResponse response) {
     return reads_.extract(position).mapped().on_done({std::move(response)});
   read.has_failed |= !response.failure().empty();
   // Each attempt of a listing is work for every node, and any number may wait for the object store.
-  if (read.has_failed && read.request.has_list_vessels()) {
+  if (read.has_failed && (read.request.has_list_vessels() || read.request.has_approach_search())) {
     const MonotonicTime now = context_.loop.get_time();
     const Duration age = now - read.deadline + Milliseconds(context_.settings.request_timeout_ms());
     read.earliest_retry_time = now + std::min(age / 2, kMaxListingRetryDelay);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/slot.h"
 #include "model/history_errors.h"
 #include "model/protocol.h"
 #include "model/reply.h"
@@ -14,6 +15,9 @@ namespace {
 
 // Beyond it, make_motion() may clamp a coordinate.
 constexpr double kMaxEncodedDistanceM = 4.6e15;
+// Estimates of CPU time, as in gateway/admission/cpu_costs.h.
+constexpr Duration kRepeatedPageCost = 1ms;
+constexpr Duration kDroppedVisitorCost = 8us;
 
 // A vessel that was removed, or is launched later, reads exactly like one that never existed.
 Refusal check_exists(const std::vector<HeldVersionPtr>& versions, VesselId vessel) {
@@ -29,6 +33,17 @@ Refusal check_floor(UniverseTime time, UniverseTime floor) {
   return make_error(v1::TARGET_IN_PAST,
                     "time {} is before the cleanup floor {}, where history is incomplete", time,
                     floor);
+}
+
+// A node's cursor may be the id of a vessel that is unlisted for the player. This is the highest id
+// up to it that is in the page or ends a slot, or zero.
+VesselId find_public_cursor(const v1::VesselPage& page) {
+  const uint64_t cursor = page.next_after_vessel_id();
+  if (cursor == ~uint64_t{0}) return VesselId(cursor);
+  const uint64_t slot_start = make_vessel_id(get_slot(VesselId(cursor + 1)), 0).value;
+  const uint64_t last_id =
+      page.vessels().empty() ? 0 : page.vessels().rbegin()->version().vessel_id();
+  return VesselId(std::max(last_id, slot_start == 0 ? 0 : slot_start - 1));
 }
 
 std::set<uint64_t> list_hosts(const v1::VesselPage& page) {
@@ -58,71 +73,186 @@ void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback o
            std::move(on_done));
 }
 
-void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time,
-                               ReplyCallback on_done) {
-  const uint32_t limit = std::min(get_page_size(listing.limit()), kMaxVesselPageSize);
-  internal::ReadRequest request;
-  request.set_time(time.value);
-  *request.mutable_list_vessels() = listing;
-  request.mutable_list_vessels()->set_limit(limit);
+std::vector<ShardId> VesselReads::list_shards(VesselId vessel) const {
   std::vector<ShardId> shards;
-  for (uint32_t index = context_.feeds.get_vessel_shard(VesselId(listing.after_vessel_id())).value;
+  for (uint32_t index = context_.feeds.get_vessel_shard(vessel).value;
        index < context_.settings.shard_count(); ++index) {
     shards.emplace_back(index);
   }
-  read_page_with_hosts(std::move(shards), std::move(request), {}, std::move(on_done));
+  return shards;
+}
+
+void VesselReads::charge_answer(const Answer& answer, const Searcher& searcher) {
+  for (const internal::ReadResponse& response : answer.responses)
+    *searcher.cost += 1us * response.search_cost_us();
+}
+
+void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time,
+                               const Searcher& searcher, ReplyCallback on_done) {
+  const uint32_t limit = std::min(get_page_size(listing.limit()), kMaxVesselPageSize);
+  internal::ReadRequest request;
+  request.set_time(time.value);
+  request.set_reader_id(searcher.player.value);
+  *request.mutable_list_vessels() = listing;
+  request.mutable_list_vessels()->set_limit(limit);
+  continue_listing(std::make_shared<Listing>(std::move(request), searcher, std::move(on_done)));
+}
+
+void VesselReads::continue_listing(const ListingPtr& listing) {
+  listing->dropped_visitor_count = 0;
+  read_page_with_hosts(
+      listing, {}, [this, listing](v1::Reply page) { finish_listing(listing, std::move(page)); });
+}
+
+void VesselReads::finish_listing(const ListingPtr& listing, v1::Reply page) {
+  v1::ListVessels& request = *listing->request.mutable_list_vessels();
+  const VesselId cursor(page.vessels().next_after_vessel_id());
+  if (cursor == VesselId()) return listing->on_done(std::move(page));
+  if (listing->dropped_visitor_count > request.limit() / 2 &&
+      listing->request.hosts_read_time() == 0)
+    return skip_visitors_elsewhere(listing);
+  if (listing->searcher.player == PlayerId()) return listing->on_done(std::move(page));
+  const VesselId public_cursor = find_public_cursor(page.vessels());
+  if (public_cursor.value > request.after_vessel_id()) {
+    page.mutable_vessels()->set_next_after_vessel_id(public_cursor.value);
+    return listing->on_done(std::move(page));
+  }
+  *listing->searcher.cost += kRepeatedPageCost;
+  request.set_after_vessel_id(cursor.value);
+  continue_listing(listing);
+}
+
+// A visitor that was docked before its host was read, and still is afterwards, was at that host's
+// body during the listing.
+void VesselReads::skip_visitors_elsewhere(const ListingPtr& listing) {
+  internal::ReadRequest request;
+  request.set_time(listing->request.time());
+  request.mutable_find_hosts_elsewhere()->set_body_id(listing->request.list_vessels().body_id());
+  read_answer(
+      list_shards(), std::move(request), [this, listing](const Refusal& refusal, Answer& answer) {
+        if (refusal) return listing->on_done(make_error_reply(*refusal));
+        charge_answer(answer, listing->searcher);
+        *listing->searcher.cost += kRepeatedPageCost;
+        for (const internal::ReadResponse& response : answer.responses)
+          listing->request.mutable_skipped_host_ids()->MergeFrom(response.host_ids());
+        listing->request.set_hosts_read_time(std::max<int64_t>(answer.low_watermark.value, 1));
+        continue_listing(listing);
+      });
 }
 
 // A removal is not in the page, so read_page() cannot see that it follows a visitor's undock or
 // detach. Each repetition takes the removal of another host.
-void VesselReads::read_page_with_hosts(std::vector<ShardId> shards, internal::ReadRequest request,
-                                       std::set<uint64_t> absent_hosts, ReplyCallback on_done) {
-  auto on_page = [this, shards, request, absent_hosts = std::move(absent_hosts),
+void VesselReads::read_page_with_hosts(const ListingPtr& listing, std::set<uint64_t> absent_hosts,
+                                       ReplyCallback on_done) {
+  auto on_page = [this, listing, absent_hosts = std::move(absent_hosts),
                   on_done = std::move(on_done)](v1::Reply page) mutable {
     const std::set<uint64_t> hosts = list_hosts(page.vessels());
     if (hosts.empty()) return on_done(std::move(page));
-    const UniverseTime time(request.time());
-    auto on_hosts = [this, shards, request, absent_hosts, hosts, time, page = std::move(page),
+    const UniverseTime time(listing->request.time());
+    auto on_hosts = [this, listing, absent_hosts, hosts, time, page = std::move(page),
                      on_checked = std::move(on_done)](const Refusal& refusal,
                                                       BodiesByVessel bodies) mutable {
       if (refusal) return on_checked(make_error_reply(*refusal));
       bool is_outdated = false;
       for (const uint64_t host : hosts)
         is_outdated |= !bodies.contains(host) && absent_hosts.insert(host).second;
-      if (is_outdated)
-        return read_page_with_hosts(shards, request, absent_hosts, std::move(on_checked));
-      if (request.list_vessels().has_owner_id()) return on_checked(std::move(page));
-      filter_visitors(std::move(page), std::move(bodies), BodyId(request.list_vessels().body_id()),
-                      time, std::move(on_checked));
+      if (is_outdated) return read_page_with_hosts(listing, absent_hosts, std::move(on_checked));
+      const v1::ListVessels& request = listing->request.list_vessels();
+      if (request.has_owner_id()) return on_checked(std::move(page));
+      auto on_filtered = [listing, count = page.vessels().vessels_size(),
+                          on_checked = std::move(on_checked)](v1::Reply filtered) mutable {
+        listing->dropped_visitor_count = count - filtered.vessels().vessels_size();
+        *listing->searcher.cost += kDroppedVisitorCost * listing->dropped_visitor_count;
+        on_checked(std::move(filtered));
+      };
+      filter_visitors(std::move(page), std::move(bodies), BodyId(request.body_id()), time,
+                      std::move(on_filtered));
     };
     find_bodies(hosts, time, std::move(on_hosts));
   };
-  read_page(std::move(shards), std::move(request), std::move(on_page));
+  read_page(listing, 0, std::move(on_page));
 }
 
 // The nodes read at different moments, so a write during the read may be on its host only. The page
 // is then read again after that write. If others keep coming, it ends before such a host, or holds
 // nothing else.
-void VesselReads::read_page(std::vector<ShardId> shards, internal::ReadRequest request,
+void VesselReads::read_page(const ListingPtr& listing, int64_t awaited_pair_time,
                             ReplyCallback on_done) {
-  auto on_answer = [this, shards, request, on_done = std::move(on_done)](Refusal refusal,
-                                                                         Answer& answer) mutable {
-    if (!refusal) refusal = check_floor(UniverseTime(request.time()), answer.cleanup_floor);
+  auto on_answer = [this, listing, awaited_pair_time, on_done = std::move(on_done)](
+                       Refusal refusal, Answer& answer) mutable {
+    const UniverseTime time(listing->request.time());
+    charge_answer(answer, listing->searcher);
+    if (!refusal) refusal = check_floor(time, answer.cleanup_floor);
     if (refusal) return on_done(make_error_reply(*refusal));
-    truncate_page(answer, request.list_vessels().limit());
+    truncate_page(answer, listing->request.list_vessels().limit());
     const auto& versions = answer.versions;
     const auto unresolved = std::ranges::find_if(versions, [&](const HeldVersionPtr& version) {
       return !is_below_low_watermark(*version, answer.low_watermark);
     });
-    if (unresolved != versions.end() && request.awaited_pair_time() == 0) {
-      request.set_awaited_pair_time(
-          std::ranges::max(versions, {}, &HeldVersion::pair_time)->pair_time.value);
-      return read_page(std::move(shards), std::move(request), std::move(on_done));
+    if (unresolved != versions.end() && awaited_pair_time == 0) {
+      return read_page(listing,
+                       std::ranges::max(versions, {}, &HeldVersion::pair_time)->pair_time.value,
+                       std::move(on_done));
     }
     truncate_page(answer, std::max<size_t>(unresolved - versions.begin(), 1));
-    on_done(make_page(answer, UniverseTime(request.time())));
+    on_done(make_page(answer, time));
   };
-  read_answer(std::move(shards), std::move(request), std::move(on_answer));
+  internal::ReadRequest request = listing->request;
+  request.set_awaited_pair_time(awaited_pair_time);
+  read_answer(list_shards(VesselId(listing->request.list_vessels().after_vessel_id())),
+              std::move(request), std::move(on_answer));
+}
+
+void VesselReads::find_approaches(const v1::FindApproaches& search, UniverseTime time,
+                                  const Searcher& searcher, ReplyCallback on_done) {
+  auto on_vessel = [this, search, time, searcher,
+                    on_done = std::move(on_done)](v1::Reply reply) mutable {
+    if (reply.has_error()) return on_done(std::move(reply));
+    const Version version = decode_version(reply.vessel().version());
+    if (version.attributes->is_docked()) {
+      return on_done(make_error_reply(attribute_error(
+          version.vessel, make_error(v1::DOCKED, "docked to host_id {}, so search from that vessel",
+                                     version.attributes->get_host()))));
+    }
+    const size_t limit = search.limit() == 0 ? kDefaultApproachCount : search.limit();
+    internal::ReadRequest request;
+    request.set_time(time.value);
+    request.set_reader_id(searcher.player.value);
+    internal::ApproachSearch& message = *request.mutable_approach_search();
+    *message.mutable_request() = search;
+    message.mutable_request()->set_limit(limit);
+    *message.mutable_path() = encode_legs({&version.motion, 1});
+    message.mutable_path()->MergeFrom(encode_legs(version.get_path().legs));
+    const auto make_reply = [this, limit, time, searcher](Answer& answer) {
+      charge_answer(answer, searcher);
+      const Refusal refusal = check_floor(time, answer.cleanup_floor);
+      return refusal ? make_error_reply(*refusal) : make_approach_list(answer, limit, time);
+    };
+    run_read(list_shards(), std::move(request), make_reply, std::move(on_done));
+  };
+  get_vessel(VesselId(search.vessel_id()), time, std::move(on_vessel));
+}
+
+v1::Reply VesselReads::make_approach_list(const Answer& answer, size_t limit,
+                                          UniverseTime time) const {
+  std::vector<std::pair<const v1::Approach*, const HeldVersion*>> entries;
+  for (const internal::ReadResponse& response : answer.responses) {
+    for (const v1::Approach& approach : response.approaches()) {
+      SUBSPACE_CHECK(entries.size() < answer.versions.size());
+      entries.emplace_back(&approach, answer.versions[entries.size()].get());
+    }
+  }
+  std::ranges::sort(entries, {}, [](const auto& entry) {
+    return std::pair(entry.first->distance_m(), entry.second->vessel);
+  });
+  entries.resize(std::min(entries.size(), limit));
+  v1::Reply reply;
+  v1::ApproachList& list = *reply.mutable_approaches();
+  for (const auto& [approach, version] : entries) {
+    v1::Approach& message = *list.add_approaches() = *approach;
+    *message.mutable_vessel() = make_record(*version, time);
+  }
+  return reply;
 }
 
 // The visitors are read again after their hosts. One that has left its host meanwhile has a

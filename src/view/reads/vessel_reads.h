@@ -18,7 +18,10 @@ class VesselReads {
 
   void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done,
                   bool is_for_write = false);
-  void list_vessels(const v1::ListVessels& listing, UniverseTime time, ReplyCallback on_done);
+  void list_vessels(const v1::ListVessels& listing, UniverseTime time, const Searcher& searcher,
+                    ReplyCallback on_done);
+  void find_approaches(const v1::FindApproaches& search, UniverseTime time,
+                       const Searcher& searcher, ReplyCallback on_done);
   void list_versions(const v1::ListVersions& listing, ReplyCallback on_done);
   void finalize_refusal(const v1::Error& provisional, ReplyCallback on_done);
 
@@ -34,6 +37,16 @@ class VesselReads {
     UniverseTime cleanup_floor;
   };
 
+  // One ListVessels, over all its reads.
+  struct Listing {
+    internal::ReadRequest request;
+    Searcher searcher;
+    ReplyCallback on_done;
+    // Of the last page.
+    size_t dropped_visitor_count = 0;
+  };
+  using ListingPtr = std::shared_ptr<Listing>;
+
   struct FoundBody {
     internal::VesselBody entry;
     // Docked vessels only. It identifies the dock, because only leaving the host changes it.
@@ -46,12 +59,20 @@ class VesselReads {
   // `on_answer` gets the reason if there is no valid answer.
   void read_answer(std::vector<ShardId> shards, internal::ReadRequest request,
                    Callback<void(Refusal, Answer&)> on_answer);
+  // From the shard of `vessel` on.
+  std::vector<ShardId> list_shards(VesselId vessel = {}) const;
+  static void charge_answer(const Answer& answer, const Searcher& searcher);
+  void continue_listing(const ListingPtr& listing);
+  void finish_listing(const ListingPtr& listing, v1::Reply page);
+  // Continues `listing` without the visitors of the hosts that are at other bodies.
+  void skip_visitors_elsewhere(const ListingPtr& listing);
+  v1::Reply make_approach_list(const Answer& answer, size_t limit, UniverseTime time) const;
   // Reads a page in which each two-vessel write is on both vessels or on neither.
-  void read_page(std::vector<ShardId> shards, internal::ReadRequest request, ReplyCallback on_done);
+  void read_page(const ListingPtr& listing, int64_t awaited_pair_time, ReplyCallback on_done);
   // Reads a page in which no visitor's host was removed during the read. `absent_hosts` were found
   // absent before it.
-  void read_page_with_hosts(std::vector<ShardId> shards, internal::ReadRequest request,
-                            std::set<uint64_t> absent_hosts, ReplyCallback on_done);
+  void read_page_with_hosts(const ListingPtr& listing, std::set<uint64_t> absent_hosts,
+                            ReplyCallback on_done);
   // Drops the docked visitors of `page` whose hosts are not at `body`.
   void filter_visitors(v1::Reply page, BodiesByVessel host_bodies, BodyId body, UniverseTime time,
                        ReplyCallback on_done);

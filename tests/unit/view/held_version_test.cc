@@ -54,7 +54,7 @@ TEST(HeldVersionTest, EncodingEqualsThatOfTheGeneratedMessage) {
     v1::VesselVersion expected;
     encode_version_without_attributes(version, expected);
     std::string released;
-    release_version(*held, kEndOfTime).append_message(false, released);
+    release_version(*held, kEndOfTime, PlayerId()).append_message(false, released);
     EXPECT_EQ(ByteReader(released).read_length_prefixed(), expected.SerializeAsString());
     EXPECT_EQ(held->motion, version.motion);
     EXPECT_EQ(held->pair_time, version.pair_time);

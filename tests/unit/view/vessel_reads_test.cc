@@ -4,11 +4,15 @@
 namespace subspace {
 namespace {
 
+constexpr auto kListVessels = [](ViewService& views, auto&&... arguments) {
+  views.list_vessels(std::forward<decltype(arguments)>(arguments)...);
+};
+
 class VesselReadsTest : public testing::Test, public TestUniverse {
  protected:
   v1::Reply wait_for_reply(auto method, const auto&... arguments) {
     std::optional<v1::Reply> reply;
-    (*views.*method)(arguments..., [&](v1::Reply result) { reply = std::move(result); });
+    std::invoke(method, *views, arguments..., [&](v1::Reply result) { reply = std::move(result); });
     EXPECT_FALSE(reply) << "the callback ran before the call returned";
     SUBSPACE_CHECK(simulation.run_until([&] { return reply.has_value(); },
                                         Milliseconds(settings.request_timeout_ms())));
@@ -52,7 +56,7 @@ TEST_F(VesselReadsTest, ListingWaitsForAnIntent) {
   write_pair(v1::WRITE_KIND_TRADE, launch_nearby({}), visitor, 500ms);
   v1::ListVessels request;
   request.set_owner_id(7);
-  const v1::Reply reply = wait_for_reply(&ViewService::list_vessels, request, get_time());
+  const v1::Reply reply = wait_for_reply(kListVessels, request, get_time());
   ASSERT_EQ(reply.vessels().vessels_size(), 2);
   for (const auto& record : reply.vessels().vessels()) EXPECT_EQ(record.version().sequence(), 2);
 }
@@ -73,8 +77,7 @@ TEST_F(VesselReadsTest, NoPageShowsHalfOfAConcurrentTrade) {
     request.set_owner_id(7);
     size_t listed_count = 0;
     do {
-      const v1::VesselPage page =
-          wait_for_reply(&ViewService::list_vessels, request, get_time() + 1h).vessels();
+      const v1::VesselPage page = wait_for_reply(kListVessels, request, get_time() + 1h).vessels();
       std::map<size_t, uint64_t> sequences;
       for (const auto& record : page.vessels()) {
         const v1::VesselVersion& version = record.version();
@@ -101,7 +104,7 @@ TEST_F(VesselReadsTest, ListingMergesTheShardsInIdOrder) {
   request.set_limit(7);
   std::vector<uint64_t> listed;
   do {
-    const v1::Reply reply = wait_for_reply(&ViewService::list_vessels, request, get_time());
+    const v1::Reply reply = wait_for_reply(kListVessels, request, get_time());
     EXPECT_LE(reply.vessels().vessels_size(), 7);
     for (const auto& record : reply.vessels().vessels()) {
       listed.push_back(record.version().vessel_id());
@@ -120,7 +123,7 @@ TEST_F(VesselReadsTest, DockedVisitorIsListedUnderItsHostsBody) {
   const auto count_vessels = [&](BodyId body, UniverseTime time) {
     v1::ListVessels request;
     request.set_body_id(body.value);
-    return wait_for_reply(&ViewService::list_vessels, request, time).vessels().vessels_size();
+    return wait_for_reply(kListVessels, request, time).vessels().vessels_size();
   };
   EXPECT_EQ(count_vessels(kEarth, capture_time - 1ms), 2);
   EXPECT_EQ(count_vessels(kMoon, capture_time - 1ms), 0);
@@ -200,9 +203,9 @@ TEST_F(VesselReadsTest, ReadOfACorruptRecordMovesToAnotherReplica) {
 TEST(ReleaseTest, StaleErrorLosesAVersionFromTheFuture) {
   v1::Reply reply;
   reply.mutable_error()->mutable_current_version()->set_stamp(100);
-  release_reply(UniverseTime(100), reply);
+  release_reply(UniverseTime(100), PlayerId(1), reply);
   EXPECT_TRUE(reply.error().has_current_version());
-  release_reply(UniverseTime(99), reply);
+  release_reply(UniverseTime(99), PlayerId(1), reply);
   EXPECT_FALSE(reply.error().has_current_version());
 }
 

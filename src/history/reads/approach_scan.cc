@@ -1,0 +1,111 @@
+#include "history/reads/approach_scan.h"
+
+#include "orbit/trajectory.h"
+
+namespace subspace {
+namespace {
+
+// One probe covers it in any orbit of a planet.
+constexpr Milliseconds kArcDuration = 4min;
+
+}  // namespace
+
+ApproachScan::ApproachScan(const SolarSystem& system, ApproachQuery query)
+    : system_(system), query_(std::move(query)) {
+  for (const Tube& tube : query_.tubes) {
+    const BodyId body = tube.reference.body;
+    if (std::ranges::none_of(body_tubes,
+                             [&](const Tube& other) { return other.reference.body == body; }))
+      body_tubes.push_back(make_body_tube(system.get_body(body), query_.interval.start));
+    for (UniverseTime start = tube.interval.start; start < tube.interval.end;
+         start = start + kArcDuration) {
+      const TimeInterval interval{start, std::min(start + kArcDuration, tube.interval.end)};
+      arcs_.push_back(
+          {tubes_.size(), interval,
+           make_probes(PreparedTube(system, {tube.reference, query_.max_distance_m, interval}))});
+      cost += kProbeCost * std::ssize(arcs_.back().probes);
+    }
+    tubes_.emplace_back(system, tube);
+  }
+}
+
+bool ApproachScan::may_select(const IndexEntry& entry, BodyId body) const {
+  return (entry.kind_mask & query_.kind_mask) != 0 && entry.vessel != query_.vessel &&
+         entry.tube.reference.body == body && entry.tube.interval.contains(query_.interval.start);
+}
+
+void ApproachScan::search_source(const CandidateSource& source,
+                                 absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
+  DecodedEntries storage;
+  for (const Tube& body_tube : body_tubes) {
+    const BodyId body = body_tube.reference.body;
+    // A fitted tube bounds no velocity, so its vessel's version may lead anywhere.
+    source.visit_fitted_candidates(body_tube, [&](const EntryPointers& entries) {
+      cost += kIndexEntryCost * std::ssize(entries);
+      for (const IndexEntry* entry : entries) {
+        if (entry->tube.radius_m > 0 && may_select(*entry, body) && is_eligible(*entry))
+          min_distances_m_[entry->vessel] = 0;
+      }
+    });
+    for (const Arc& arc : arcs_) {
+      if (tubes_[arc.tube_index].get_body().id != body) continue;
+      const auto test_entries = [&](const EntryPointers& entries) {
+        cost += kIndexEntryCost * std::ssize(entries);
+        for (const IndexEntry* entry : entries) {
+          if (entry->tube.radius_m == 0 && may_select(*entry, body))
+            test_entry(*entry, arc, is_eligible);
+        }
+      };
+      for (const Probe& probe : arc.probes)
+        source.visit_candidates(body_tube, probe, storage, test_entries);
+    }
+  }
+}
+
+void ApproachScan::test_entry(const IndexEntry& entry, const Arc& arc,
+                              absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
+  const PreparedTube& own = tubes_[arc.tube_index];
+  const Motion& reference = entry.tube.reference;
+  const bool is_static = reference.is_landed && own.get_tube().reference.is_landed;
+  if ((is_static && arc.interval.start != own.get_tube().interval.start) || !is_eligible(entry))
+    return;
+  cost += kOrbitTestCost;
+  const TimeInterval interval{query_.interval.start,
+                              predict_trajectory_end(system_, reference).time};
+  const double distance_m =
+      find_closest_approach(own, PreparedTube(system_, {reference, 0, interval}), arc.interval)
+          .distance_m;
+  if (distance_m > query_.max_distance_m) return;
+  double& min_distance_m = min_distances_m_.try_emplace(entry.vessel, distance_m).first->second;
+  min_distance_m = std::min(min_distance_m, distance_m);
+}
+
+std::vector<ApproachScan::Candidate> ApproachScan::list_candidates() const {
+  std::vector<Candidate> candidates;
+  candidates.reserve(min_distances_m_.size());
+  for (const auto& [vessel, distance_m] : min_distances_m_)
+    candidates.push_back({distance_m, vessel});
+  std::ranges::sort(candidates);
+  return candidates;
+}
+
+ClosestApproach ApproachScan::find_approach(const Version& version) const {
+  const Attributes& attributes = *version.attributes;
+  if (version.is_removal() || attributes.is_docked() || !attributes.is_listed_for(query_.reader) ||
+      (make_kind_mask(attributes.get_kind()) & query_.kind_mask) == 0) {
+    return {};
+  }
+  const std::vector<Tube> tubes = make_tubes(system_, version.get_path(), query_.interval);
+  if (tubes.empty() || tubes[0].interval.start != query_.interval.start) return {};
+  const PreparedTube other(system_, tubes[0]);
+  ClosestApproach closest;
+  for (const PreparedTube& own : tubes_) {
+    if (!share_body_and_time(own.get_tube(), tubes[0])) continue;
+    const ClosestApproach approach = find_closest_approach(own, other, query_.interval);
+    if (approach.distance_m <= query_.max_distance_m && approach.distance_m < closest.distance_m)
+      closest = approach;
+  }
+  return closest;
+}
+
+}  // namespace subspace
