@@ -78,6 +78,7 @@
 | [slow-listings](decisions/slow-listings.md) | Slow listings, and a lone read |
 | [third-vessels-and-frames](decisions/third-vessels-and-frames.md) | Rules that need a third vessel or a second frame |
 | [time-model](decisions/time-model.md) | The time model |
+| [stations-and-shops](decisions/stations-and-shops.md) | Stations of modules, and shops |
 | [tls-records](decisions/tls-records.md) | TLS records |
 | [version-differences](decisions/version-differences.md) | Versions as differences |
 | [workload](decisions/workload.md) | Turning the workload into bots |

@@ -103,6 +103,12 @@ Refusal check_approach_search(const v1::FindApproaches& search) {
   return check_kinds(search.kinds());
 }
 
+size_t count_offered_goods(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
+  size_t count = 0;
+  for (const v1::Offer& offer : offers) count += offer.gives_size() + offer.takes_size();
+  return count;
+}
+
 Refusal check_stored_name(const char* description, const std::string& name) {
   return check_limit(description, name.size(), "the highest max_name_bytes", 1024);
 }
@@ -119,6 +125,25 @@ Refusal check_offers_for_kind(v1::VesselKind kind,
     }
   }
   return std::nullopt;
+}
+
+Refusal check_offer_totals(const v1::Settings& settings,
+                           const google::protobuf::RepeatedPtrField<v1::Offer>& offers,
+                           const google::protobuf::RepeatedPtrField<v1::Offer>& vendor_offers) {
+  if (offers.empty() || vendor_offers.empty()) return std::nullopt;
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("count of offers and vendor_offers", offers.size() + vendor_offers.size(),
+                  "max_offers_per_vessel", settings.max_offers_per_vessel()));
+  return check_limit("goods count of all offers and vendor_offers",
+                     count_offered_goods(offers) + count_offered_goods(vendor_offers), "the limit",
+                     kMaxOfferedGoodsCount);
+}
+
+Refusal check_vendor_kind(v1::VesselKind kind,
+                          const google::protobuf::RepeatedPtrField<v1::Offer>& vendor_offers) {
+  if (vendor_offers.empty() || kind == v1::VESSEL_KIND_STATION) return std::nullopt;
+  return make_error(v1::INVALID_ARGUMENT, "the kind is {}, but only a station has vendor offers",
+                    v1::VesselKind_Name(kind));
 }
 
 Refusal check_payload_size(const v1::Settings& settings, std::string_view payload) {
@@ -279,6 +304,35 @@ Refusal RequestValidator::check_write(const v1::Request& request) const {
     case v1::Request::kReleaseControl:
       return check_id("vessel_id", request.release_control().vessel_id());
     default:
+      return check_station_write(request);
+  }
+}
+
+Refusal RequestValidator::check_station_write(const v1::Request& request) const {
+  switch (request.kind_case()) {
+    case v1::Request::kMerge:
+      SUBSPACE_RETURN_IF_REFUSED(check_pair(request.merge()));
+      return check_definition(request.merge().definition());
+    case v1::Request::kSplit:
+      SUBSPACE_RETURN_IF_REFUSED(check_rename(request.split()));
+      SUBSPACE_RETURN_IF_REFUSED(check_definition(request.split().definition()));
+      SUBSPACE_RETURN_IF_REFUSED(check_payload_size(settings_, request.split().payload()));
+      return check_goods(request.split().cargo());
+    case v1::Request::kSetDockedState:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_docked_state().vessel_id()));
+      return check_payload_size(settings_, request.set_docked_state().payload());
+    case v1::Request::kPurchase: {
+      const v1::Purchase& purchase = request.purchase();
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", purchase.vessel_id()));
+      SUBSPACE_RETURN_IF_REFUSED(check_id("station_id", purchase.station_id()));
+      if (purchase.vessel_id() == purchase.station_id()) {
+        return make_error(v1::INVALID_ARGUMENT, "vessel_id and station_id are both {}",
+                          purchase.vessel_id());
+      }
+      SUBSPACE_RETURN_IF_REFUSED(check_range("lot_count", purchase.lot_count(), 1, kMaxLotCount));
+      return check_offer(purchase.offer());
+    }
+    default:
       return check_present("the request's kind", false);
   }
 }
@@ -350,6 +404,9 @@ Refusal RequestValidator::check_vessel_operation(const v1::OperatorRequest& requ
     case v1::OperatorRequest::kSetLeadLimit:
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_lead_limit().vessel_id()));
       return check_lead_limit(request.set_lead_limit().lead_limit_ms());
+    case v1::OperatorRequest::kSetVendorOffers:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_vendor_offers().vessel_id()));
+      return check_offers(request.set_vendor_offers().offers());
     case v1::OperatorRequest::kListVersions:
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.list_versions().vessel_id()));
       SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.list_versions().after_sequence()));
@@ -473,19 +530,18 @@ Refusal RequestValidator::check_offers(
   SUBSPACE_RETURN_IF_REFUSED(check_limit("offer count", offers.size(), "max_offers_per_vessel",
                                          settings_.max_offers_per_vessel()));
   std::vector<uint64_t> ids;
-  size_t goods_count = 0;
   for (const v1::Offer& offer : offers) {
     SUBSPACE_RETURN_IF_REFUSED(check_offer(offer));
     ids.push_back(offer.offer_id());
-    goods_count += offer.gives_size() + offer.takes_size();
   }
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_limit("goods count of all offers", goods_count, "the limit", kMaxOfferedGoodsCount));
+  SUBSPACE_RETURN_IF_REFUSED(check_limit("goods count of all offers", count_offered_goods(offers),
+                                         "the limit", kMaxOfferedGoodsCount));
   return check_distinct("offer_id", std::move(ids));
 }
 
 Refusal RequestValidator::check_access(const v1::AccessPolicy& access) const {
-  for (const v1::Grant* grant : {&access.piloting(), &access.docking(), &access.trading()}) {
+  for (const v1::Grant* grant :
+       {&access.piloting(), &access.docking(), &access.trading(), &access.merging()}) {
     SUBSPACE_RETURN_IF_REFUSED(
         check_limit("grant size", grant->player_ids_size() + grant->group_ids_size(),
                     "max_access_list_size", settings_.max_access_list_size()));
@@ -577,12 +633,18 @@ Refusal RequestValidator::check_new_accounts(const v1::CreateAccounts& request) 
   return check_distinct("player_id", std::move(ids));
 }
 
+Refusal RequestValidator::check_imported_vessel(const v1::ImportedVessel& imported) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_new_vessel(imported.vessel(), imported.stamp()));
+  SUBSPACE_RETURN_IF_REFUSED(check_offers(imported.vendor_offers()));
+  SUBSPACE_RETURN_IF_REFUSED(check_vendor_kind(imported.vessel().kind(), imported.vendor_offers()));
+  return check_offer_totals(settings_, imported.vessel().offers(), imported.vendor_offers());
+}
+
 Refusal RequestValidator::check_imported_vessels(const v1::CreateVessels& request) const {
   SUBSPACE_RETURN_IF_REFUSED(
       check_limit("vessel count", request.vessels_size(), "the bulk limit", kMaxBulkCount));
   for (int index = 0; index < request.vessels_size(); ++index) {
-    const v1::ImportedVessel& imported = request.vessels(index);
-    if (const Refusal refusal = check_new_vessel(imported.vessel(), imported.stamp())) {
+    if (const Refusal refusal = check_imported_vessel(request.vessels(index))) {
       return make_error(refusal->code(), "vessels[{}]: {}", index, refusal->message());
     }
   }

@@ -14,6 +14,13 @@ struct UpdateRequest;
 Refusal check_offers_for_kind(v1::VesselKind kind,
                               const google::protobuf::RepeatedPtrField<v1::Offer>& offers);
 
+// The limits that the owner's offers and the vendor offers of one vessel share.
+Refusal check_offer_totals(const v1::Settings& settings,
+                           const google::protobuf::RepeatedPtrField<v1::Offer>& offers,
+                           const google::protobuf::RepeatedPtrField<v1::Offer>& vendor_offers);
+Refusal check_vendor_kind(v1::VesselKind kind,
+                          const google::protobuf::RepeatedPtrField<v1::Offer>& vendor_offers);
+
 Refusal check_payload_size(const v1::Settings& settings, std::string_view payload);
 
 // Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
@@ -37,6 +44,7 @@ class RequestValidator {
 
  private:
   Refusal check_write(const v1::Request& request) const;
+  Refusal check_station_write(const v1::Request& request) const;
   Refusal check_vessel_operation(const v1::OperatorRequest& request) const;
   Refusal check_account_change(const v1::ChangeAccount& change) const;
   Refusal check_rename(const auto& request) const;
@@ -64,6 +72,7 @@ class RequestValidator {
   Refusal check_chat_read(const v1::ReadChat& read) const;
   Refusal check_groups(const google::protobuf::RepeatedField<uint64_t>& group_ids) const;
   Refusal check_new_accounts(const v1::CreateAccounts& request) const;
+  Refusal check_imported_vessel(const v1::ImportedVessel& imported) const;
   Refusal check_imported_vessels(const v1::CreateVessels& request) const;
 
   const v1::Settings& settings_;

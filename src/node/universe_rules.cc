@@ -49,6 +49,7 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(max_name_bytes, 1, 1024),
       SUBSPACE_RANGE(lead_limit_ms, -1, kMaxIntervalMs),
       SUBSPACE_RANGE(max_flight_plan_legs, 0, 64),
+      SUBSPACE_RANGE(max_modules_per_vessel, 0, 1024),
       SUBSPACE_RANGE(view_radius_m, 1, 100'000'000),
       SUBSPACE_RANGE(max_view_size, 1, 4096),
       SUBSPACE_RANGE(max_view_warp_rate, 1, 1000),
@@ -116,12 +117,16 @@ Status check_launch_sites(const v1::Settings& settings, const SolarSystem& syste
 Status check_frame_sizes(v1::Settings settings) {
   // Settings that an earlier release accepted must open. The margin below covers the default.
   if (!settings.has_max_flight_plan_legs()) settings.set_max_flight_plan_legs(0);
-  const auto version_bytes = static_cast<double>(get_max_version_bytes(settings));
+  const auto module_bytes = static_cast<double>(get_max_module_bytes(settings));
+  const auto version_bytes = static_cast<double>(get_max_version_bytes(settings)) - module_bytes;
   const double view_size =
       2.0 + settings.max_view_size() + settings.max_port_count() + settings.max_tracked_vessels();
+  const double version_count =
+      std::max<double>(view_size, std::min(settings.max_page_size(), kMaxVesselPageSize));
   const auto message_bytes = static_cast<double>(get_max_chat_message_bytes(settings));
   const double frame_bytes = std::max(
-      view_size * version_bytes, settings.max_page_size() * std::max(version_bytes, message_bytes));
+      version_count * (version_bytes + (settings.has_max_modules_per_vessel() ? module_bytes : 0)),
+      settings.max_page_size() * std::max(version_bytes, message_bytes));
   constexpr size_t kMaxContentBytes = kMaxServerFrameBytes - (size_t{1} << 20);
   if (frame_bytes <= kMaxContentBytes) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format(

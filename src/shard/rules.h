@@ -51,7 +51,10 @@ struct Rules {
 
   bool enforces_authority = version >= 4;
   bool hides_cargo_in_refusals = version >= 4;
+  bool keeps_legs_in_operator_undocks = version >= 4;
   bool stores_flight_plans = version >= 4;
+  bool supports_modules = version >= 4;
+  bool supports_vendor_offers = version >= 4;
 };
 
 }  // namespace subspace

@@ -48,7 +48,7 @@ Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch, bool s
       controls_(records_),
       vessel_table_(context_, records_, *history_, controls_, reference_, event_stream_),
       locks_(context_, records_, mailboxes_),
-      pair_writes_(context_, vessel_table_, locks_, mailboxes_),
+      pair_writes_(context_, vessel_table_, controls_, locks_, mailboxes_),
       vessels_(context_, vessel_table_, controls_, locks_, pair_writes_, mailboxes_),
       players_(records_),
       clocks_(context_, records_, players_, events_.get_events(), mailboxes_),

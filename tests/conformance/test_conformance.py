@@ -158,6 +158,30 @@ async def test_flight_plan_captures_at_the_moon(player):
     assert location.body_id == moon and 7e6 < math.hypot(*location.position) < 9e6
 
 
+@run_for_each_sdk
+async def test_station_gains_a_module_and_sells(player):
+    await player.log_in()
+    stamp, vessel = await player.driver.get_stamp(), make_vessel(
+        kind=v1.VESSEL_KIND_STATION, port_count=2)
+    hub, module, ship = [(await player.send(v1.Launch(stamp=stamp, vessel=vessel))).write.vessel_id
+                         for _ in range(3)]
+    offer = v1.Offer(offer_id=1, gives=[v1.Goods(good_id=1, quantity=10)])
+    address = player.cluster.manifest["nodes"][0]["client_address"]
+    async with Client(address, player.cluster.sign_token("--operator")) as operator:
+        await operator.send(v1.SetVendorOffers(vessel_id=hub, offers=[offer]))
+    await player.send(v1.Dock(visitor_id=module, host_id=hub))
+    await player.send(v1.SetDockedState(vessel_id=module, pose=v1.Pose(y_mm=-7)))
+    await player.send(v1.Merge(visitor_id=module, host_id=hub))
+    await player.send(v1.Purchase(vessel_id=ship, station_id=hub, offer=offer, lot_count=2))
+    await player.send(v1.SetFocus(focus=v1.Focus(vessel_id=hub)))
+    view = await player.driver.get_view(await player.driver.get_stamp())
+    assert view.keys() == {hub, ship}
+    assert view[hub][0].attributes.modules[0].pose.y_mm == -7
+    assert view[ship][0].attributes.cargo[0].quantity == 20
+    part = (await player.send(v1.Split(vessel_id=hub, module_id=module))).write.vessel_id
+    assert (await player.send(v1.GetVessel(vessel_id=part))).vessel.version.attributes.port_count == 2
+
+
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
 async def test_failed_node_loses_and_repeats_nothing(drivers, signal_name):
     async def start_on_first_node(player):

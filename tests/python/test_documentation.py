@@ -8,7 +8,7 @@ from subspace import messages as v1
 
 @pytest.mark.parametrize(
     "example",
-    ["python/first_flight.py", "python/moon_flight.py",
+    ["python/first_flight.py", "python/moon_flight.py", "python/station.py",
      "python/traffic_control.py", "rules.toml",
      "cpp/first_flight.cc", "cpp/CMakeLists.txt"])
 def test_tutorial_shows_the_code_that_runs(example):

@@ -85,7 +85,9 @@ void ClientSession::count_outcome(const v1::Request& request, const v1::Reply& r
 void ClientSession::record_success(const v1::Request& request, const v1::Reply& reply) {
   if (reply.has_write()) world_.record_write(request, reply.write(), player_);
   if (reply.has_vessel()) world_.record_version(reply.vessel().version());
-  if (request.has_launch() || request.has_separate())
+  if (request.operator_request().has_set_vendor_offers())
+    world_.record_version(reply.operator_result().versions(0));
+  if (request.has_launch() || request.has_separate() || request.has_split())
     piloted_vessels_.emplace(reply.write().vessel_id());
   if (request.has_take_control()) piloted_vessels_.emplace(request.take_control().vessel_id());
   if (request.has_release_control())
@@ -96,6 +98,7 @@ void ClientSession::record_success(const v1::Request& request, const v1::Reply& 
   for (int index = 0; index < std::min(imports.size(), ids.size()); ++index) {
     world_.record_new_vessel(VesselId(ids[index]), PlayerId(imports[index].owner_id()),
                              imports[index].vessel());
+    world_.record_vendor_offers(VesselId(ids[index]), imports[index].vendor_offers());
   }
 }
 

@@ -114,6 +114,16 @@ v1::Request generate_set_lead_limit(const RequestSource& source) {
   return make_request(request);
 }
 
+v1::Request generate_set_vendor_offers(const RequestSource& source) {
+  const World::Vessel& station = source.world.choose_vessel([](const World::Vessel& vessel) {
+    return vessel.attributes.kind() == v1::VESSEL_KIND_STATION;
+  });
+  v1::SetVendorOffers request;
+  request.set_vessel_id(station.id.value);
+  source.world.add_vendor_offers(*request.mutable_offers());
+  return make_request(request);
+}
+
 v1::Request generate_list_versions(const RequestSource& source) {
   auto request = make_vessel_request<v1::ListVersions>(source);
   request.set_after_sequence(source.random.generate_below(5));
@@ -244,6 +254,7 @@ void add_operator_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 1, generate_get_vessel_at_time);
   mix.add_varied(random, 3, generate_announce);
   mix.add_varied(random, 3, generate_set_lead_limit);
+  mix.add_varied(random, 4, generate_set_vendor_offers);
   mix.add_varied(random, 4, generate_list_versions);
   mix.add_varied(random, 2, generate_list_vessels);
   mix.add_varied(random, 2, generate_relaunch);

@@ -126,6 +126,7 @@ v1::Request generate_dock(const RequestSource& source) {
   const Vessel& visitor = is_piloted ? choose_piloted_vessel(source) : source.world.choose_vessel();
   auto dock = make_pair_write<v1::Dock>(source, visitor, choose_neighbor(source, visitor));
   if (source.random.generate_bool(0.2)) dock.set_port(source.random.generate_below(2));
+  if (source.random.generate_bool(0.5)) *dock.mutable_pose() = source.world.generate_pose();
   return make_request(dock);
 }
 
@@ -138,14 +139,75 @@ v1::Request generate_undock(const RequestSource& source) {
   return make_request(make_pair_write<v1::Undock>(source, visitor, host));
 }
 
-v1::Request generate_detach(const RequestSource& source) {
-  const Vessel& visitor = source.world.choose_vessel([&](const Vessel& vessel) {
+const Vessel& choose_owned_visitor(const RequestSource& source) {
+  return source.world.choose_vessel([&](const Vessel& vessel) {
     return vessel.attributes.host_id() != 0 &&
            vessel.attributes.owner_id() == source.session.get_player().value;
   });
+}
+
+v1::Request generate_detach(const RequestSource& source) {
   v1::Detach detach;
-  detach.set_visitor_id(visitor.id.value);
+  detach.set_visitor_id(choose_owned_visitor(source).id.value);
   return make_request(detach);
+}
+
+v1::Request generate_set_docked_state(const RequestSource& source) {
+  auto request = make_write<v1::SetDockedState>(source, choose_owned_visitor(source));
+  if (source.random.generate_bool(0.8)) *request.mutable_pose() = source.world.generate_pose();
+  request.set_payload(source.world.generate_name());
+  return make_request(request);
+}
+
+v1::Request generate_merge(const RequestSource& source) {
+  const Vessel& visitor = choose_owned_visitor(source);
+  const VesselId host_id(visitor.attributes.host_id());
+  if (host_id.value == 0 && source.random.generate_bool(0.8)) {
+    const Vessel& owned = choose_owned_vessel(source);
+    return make_request(make_pair_write<v1::Dock>(source, owned, choose_neighbor(source, owned)));
+  }
+  auto merge = make_pair_write<v1::Merge>(
+      source, visitor,
+      host_id.value != 0 ? source.world.get_vessel(host_id) : choose_neighbor(source, visitor));
+  if (source.random.generate_bool(0.3)) merge.set_definition(source.world.generate_definition());
+  return make_request(merge);
+}
+
+v1::Request generate_split(const RequestSource& source) {
+  const bool seeks_module = source.world.is_crowded() || source.random.generate_bool(0.7);
+  const Vessel& vessel = source.world.choose_vessel([&](const Vessel& candidate) {
+    return seeks_module ? !candidate.attributes.modules().empty()
+                        : candidate.attributes.host_id() != 0;
+  });
+  auto split = make_write<v1::Split>(source, vessel);
+  if (!vessel.attributes.modules().empty() && seeks_module) {
+    split.set_module_id(source.random.choose_element(vessel.attributes.modules()).module_id());
+  } else if (seeks_module) {
+    return generate_merge(source);
+  }
+  // Unique, so that a part identifies the request that created it.
+  split.set_payload(source.world.generate_name());
+  if (source.random.generate_bool(0.5)) split.set_name(source.world.generate_name());
+  if (source.random.generate_bool(0.5)) split.set_definition(source.world.generate_definition());
+  if (source.random.generate_bool(0.4))
+    *split.add_cargo() = make_goods(generate_between(source.random, 1, kGoodCount), 2);
+  return make_request(split);
+}
+
+v1::Request generate_purchase(const RequestSource& source) {
+  const Vessel& buyer =
+      source.random.generate_bool(0.7) ? choose_owned_vessel(source) : source.world.choose_vessel();
+  const Vessel& station = source.world.choose_vessel([&](const Vessel& vessel) {
+    return !vessel.attributes.vendor_offers().empty() && vessel.site_index == buyer.site_index &&
+           vessel.id != buyer.id;
+  });
+  const auto& offers = station.attributes.vendor_offers();
+  auto purchase = make_write<v1::Purchase>(source, buyer);
+  purchase.set_station_id(station.id.value);
+  *purchase.mutable_offer() =
+      offers.empty() ? source.world.generate_offer(1, true) : source.random.choose_element(offers);
+  purchase.set_lot_count(choose_value(source.random, {1, 1, 2, 6}));
+  return make_request(purchase);
 }
 
 v1::Request generate_set_offers(const RequestSource& source) {
@@ -208,6 +270,10 @@ void add_vessel_writes(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 25, generate_dock);
   mix.add_varied(random, 20, generate_undock);
   mix.add_varied(random, 12, generate_detach);
+  mix.add_varied(random, 4, generate_set_docked_state);
+  mix.add_varied(random, 20, generate_merge);
+  mix.add_varied(random, 12, generate_split);
+  mix.add_varied(random, 20, generate_purchase);
   mix.add_varied(random, 6, generate_set_offers);
   mix.add_varied(random, 25, generate_trade);
   mix.add_varied(random, 4, generate_transfer);

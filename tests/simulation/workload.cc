@@ -9,6 +9,7 @@ constexpr size_t kMaxUnansweredRequests = 12;
 bool is_multi_step(const v1::Request& request) {
   return request.has_dock() || request.has_undock() || request.has_trade() || request.has_warp() ||
          request.has_sync() || request.has_logout() || request.has_transfer_ownership() ||
+         request.has_merge() || request.has_split() || request.has_purchase() ||
          request.has_operator_request();
 }
 
@@ -112,6 +113,7 @@ v1::CreateVessels Workload::generate_vessels() {
     vessel.set_owner_id(random_.generate_below(config.player_count));
     *vessel.mutable_vessel() = world_.generate_vessel(world_.choose_site(), stamp);
     vessel.mutable_vessel()->set_kind(v1::VESSEL_KIND_STATION);
+    world_.add_vendor_offers(*vessel.mutable_vendor_offers());
     // An invalid plan would fail the whole import.
     vessel.mutable_vessel()->clear_flight_plan();
   }

@@ -88,15 +88,31 @@ void World::record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& 
   record_version(version);
 }
 
+void World::record_vendor_offers(VesselId id,
+                                 const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
+  *find_or_add_vessel(id).attributes.mutable_vendor_offers() = offers;
+}
+
 void World::record_write(const v1::Request& request, const v1::WriteResult& result,
                          PlayerId actor) {
   const VesselId id(request.has_update() ? request.update().vessel_id() : result.vessel_id());
   if (request.has_launch()) return record_new_vessel(id, actor, request.launch().vessel());
   if (request.has_separate()) return record_new_vessel(id, actor, request.separate().part());
+  if (request.has_split() && !vessels_.contains(id)) {
+    Vessel& part = find_or_add_vessel(id);
+    part.site_index = get_vessel(VesselId(request.split().vessel_id())).site_index;
+    part.attributes.set_owner_id(actor.value);
+  }
+  if (request.has_merge()) {
+    v1::Module& module =
+        *find_or_add_vessel(VesselId(request.merge().host_id())).attributes.add_modules();
+    module.set_module_id(id.value);
+    module.set_owner_id(actor.value);
+  }
   if (!vessels_.contains(id) || result.sequence() <= vessels_[id].sequence) return;
   Vessel& vessel = vessels_[id];
   vessel.sequence = result.sequence();
-  vessel.is_removed = request.has_remove();
+  vessel.is_removed = request.has_remove() || request.has_merge();
   if (request.has_dock()) vessel.attributes.set_host_id(request.dock().host_id());
   if (request.has_undock() || request.has_detach()) vessel.attributes.clear_host_id();
   if (request.has_set_offers()) *vessel.attributes.mutable_offers() = request.set_offers().offers();
@@ -222,6 +238,7 @@ v1::AccessPolicy World::generate_access() {
   *access.mutable_piloting() = generate_grant();
   *access.mutable_docking() = generate_grant();
   *access.mutable_trading() = generate_grant();
+  *access.mutable_merging() = generate_grant();
   if (random_.generate_bool(0.6))
     access.set_lead_limit_ms(choose_value(random_, {-1, -1, -1, 0, 2'000}));
   access.set_hides_cargo(random_.generate_bool(0.2));
@@ -239,6 +256,18 @@ v1::Offer World::generate_offer(uint32_t offer_id, bool is_station) {
   offer.set_is_standing(random_.generate_bool(is_station ? 0.9 : 0.02));
   if (random_.generate_bool(0.1)) offer.set_player_id(choose_player().value);
   return offer;
+}
+
+void World::add_vendor_offers(google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
+  for (uint32_t offer_id = random_.generate_below(3); offer_id > 0; --offer_id)
+    *offers.Add() = generate_offer(offer_id, true);
+}
+
+v1::Pose World::generate_pose() {
+  v1::Pose pose;
+  pose.set_x_mm(static_cast<int32_t>(random_.generate_bits()));
+  pose.set_attitude(random_.generate_bits());
+  return pose;
 }
 
 std::string World::generate_name() { return fmt::format("name{:x}", random_.generate_bits()); }

@@ -36,6 +36,8 @@ class World {
 
   void record_version(const v1::VesselVersion& version);
   void record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel);
+  void record_vendor_offers(VesselId id,
+                            const google::protobuf::RepeatedPtrField<v1::Offer>& offers);
   void record_write(const v1::Request& request, const v1::WriteResult& result, PlayerId actor);
   void record_cleanup_floor(UniverseTime floor) {
     cleanup_floor_ = std::max(cleanup_floor_, floor);
@@ -76,6 +78,8 @@ class World {
   v1::NewVessel generate_vessel(size_t site_index, UniverseTime stamp);
   v1::AccessPolicy generate_access();
   v1::Offer generate_offer(uint32_t offer_id, bool is_station);
+  void add_vendor_offers(google::protobuf::RepeatedPtrField<v1::Offer>& offers);
+  v1::Pose generate_pose();
   std::string generate_definition();
   std::string generate_name();
 

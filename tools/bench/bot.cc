@@ -194,6 +194,10 @@ void Bot::run_action(Action action, MonotonicTime time) {
       return search_vessels(session_, pilot_.get_site(), time);
     case Action::kPlanFlight:
       return vessel_actions_.launch_planned_vessel(time);
+    case Action::kAttachModule:
+      return vessel_actions_.attach_module(time);
+    case Action::kPurchase:
+      return vessel_actions_.purchase_at_station(time);
     case Action::kChangeDefinition:
       return vessel_actions_.change_definition(time);
     case Action::kGetDefinition:

@@ -35,11 +35,14 @@ enum class Action {
   kLogin,
   kPlanFlight,
   kSearch,
+  kAttachModule,
+  kPurchase,
   kCount
 };
 inline constexpr EnumNames<Action> kActionNames{
-    "launch",       "remove", "dock", "trade", "change_definition", "get_definition",
-    "change_focus", "chat",   "sync", "login", "plan_flight",       "search"};
+    "launch",         "remove",       "dock",          "trade",   "change_definition",
+    "get_definition", "change_focus", "chat",          "sync",    "login",
+    "plan_flight",    "search",       "attach_module", "purchase"};
 
 enum class ChannelKind { kGlobal, kRegional, kGroup, kDirect, kCount };
 inline constexpr EnumNames<ChannelKind> kChannelKindNames{"global", "regional", "group", "direct"};

@@ -14,6 +14,9 @@ Wait get_wait(v1::Request::KindCase kind, const v1::Reply& reply) {
     case v1::Request::kDock:
     case v1::Request::kUndock:
     case v1::Request::kTrade:
+    case v1::Request::kMerge:
+    case v1::Request::kSplit:
+    case v1::Request::kPurchase:
     case v1::Request::kWarp:
       return Wait::kCommand;
     case v1::Request::kSync:

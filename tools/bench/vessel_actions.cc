@@ -185,4 +185,37 @@ void VesselActions::trade_goods(Visit visit, MonotonicTime time) {
       [this, visit](const v1::Reply&) { schedule_step(&VesselActions::trade_goods, visit, 0s); });
 }
 
+void VesselActions::purchase_goods(Visit visit, MonotonicTime time) {
+  if (visit.remaining_trade_count == 0) return remove_visitor(visit, time);
+  --visit.remaining_trade_count;
+  session_.send_request(make_station_purchase(visit.visitor, visit.station), time,
+                        [this, visit](const v1::Reply&) {
+                          schedule_step(&VesselActions::purchase_goods, visit, 0s);
+                        });
+}
+
+// The three requests are pipelined, so all are refused if the dock is.
+void VesselActions::merge_visitor(Visit visit, MonotonicTime time) {
+  session_.send_request(make_pair_request<v1::Dock>(visit.visitor, visit.station), time);
+  v1::SetDockedState state;
+  state.set_vessel_id(visit.visitor.value);
+  state.mutable_pose()->set_attitude(session_.get_random().draw_bits());
+  session_.send_request(state, time);
+  const auto merge = make_pair_request<v1::Merge>(visit.visitor, visit.station);
+  session_.send_request(merge, time, [this, visit](const v1::Reply& reply) {
+    if (reply.has_error()) return remove_visitor(visit, session_.get_time());
+    schedule_step(&VesselActions::split_module, visit, kDockedDuration);
+  });
+}
+
+// A module stays if a later subspace has written to the station meanwhile.
+void VesselActions::split_module(Visit visit, MonotonicTime time) {
+  v1::Split request;
+  request.set_vessel_id(visit.station.value);
+  request.set_module_id(visit.visitor.value);
+  session_.send_request(request, time, [this](const v1::Reply& reply) {
+    if (!reply.has_error()) removable_vessels_.emplace_back(reply.write().vessel_id());
+  });
+}
+
 }  // namespace subspace::bench

@@ -21,9 +21,14 @@ class VesselActions {
   void launch_planned_vessel(MonotonicTime time);
   // Removes the oldest vessel that the bot owns besides its ship.
   void remove_oldest_vessel(MonotonicTime time);
-  // Both launch a visitor beside a station, and remove it afterwards.
+  // These launch a visitor beside a station, and remove it afterwards.
   void dock_at_station(MonotonicTime time) { visit_station(&VesselActions::dock_visitor, time); }
   void trade_at_station(MonotonicTime time) { visit_station(&VesselActions::trade_goods, time); }
+  void purchase_at_station(MonotonicTime time) {
+    visit_station(&VesselActions::purchase_goods, time);
+  }
+  // The visitor docks, merges into the station, and is split off again.
+  void attach_module(MonotonicTime time) { visit_station(&VesselActions::merge_visitor, time); }
   void change_definition(MonotonicTime time);
   void fetch_definition(MonotonicTime time);
 
@@ -49,6 +54,9 @@ class VesselActions {
   void dock_visitor(Visit visit, MonotonicTime time);
   void undock_visitor(Visit visit, MonotonicTime time);
   void trade_goods(Visit visit, MonotonicTime time);
+  void purchase_goods(Visit visit, MonotonicTime time);
+  void merge_visitor(Visit visit, MonotonicTime time);
+  void split_module(Visit visit, MonotonicTime time);
 
   Session& session_;
   Pilot& pilot_;

@@ -68,7 +68,16 @@ v1::Offer make_station_offer() {
   return offer;
 }
 
-void equip_station(v1::NewVessel& station) {
+bool has_action(const Scenario& scenario, Action action) {
+  return std::ranges::any_of(
+      scenario.cohorts, [&](const Cohort& cohort) { return cohort.actions_per_hour[action] > 0; });
+}
+
+void equip_station(const Scenario& scenario, v1::ImportedVessel& imported) {
+  v1::NewVessel& station = *imported.mutable_vessel();
+  if (has_action(scenario, Action::kPurchase)) *imported.add_vendor_offers() = make_station_offer();
+  if (has_action(scenario, Action::kAttachModule))
+    station.mutable_access()->mutable_merging()->set_everyone(true);
   station.set_port_count(kStationPortCount);
   *station.add_cargo() = make_goods(kSoldGoodId, kStationStock);
   *station.add_offers() = make_station_offer();
@@ -211,7 +220,7 @@ class VesselGenerator {
     vessel = draw_vessel(universe_, outline.kind, outline.motion, random);
     if (!outline.name.empty()) vessel.set_name(std::string(outline.name));
     const bool is_station = outline.kind == v1::VESSEL_KIND_STATION;
-    if (is_station) equip_station(vessel);
+    if (is_station) equip_station(plan_.scenario, imported);
     const bool is_large = index < universe_.large_station_count ||
                           (universe_.is_hot_station_large && index == plan_.get_hot_site_index());
     if (is_station && is_large) {
@@ -312,6 +321,15 @@ v1::Trade make_station_trade(VesselId visitor, VesselId station) {
   *trade.mutable_offer() = make_station_offer();
   trade.set_lot_count(1);
   return trade;
+}
+
+v1::Purchase make_station_purchase(VesselId buyer, VesselId station) {
+  v1::Purchase purchase;
+  purchase.set_vessel_id(buyer.value);
+  purchase.set_station_id(station.value);
+  *purchase.mutable_offer() = make_station_offer();
+  purchase.set_lot_count(1);
+  return purchase;
 }
 
 // A subspace id is the subspace's time at cluster time 0, so the ship exists at the bot's time.

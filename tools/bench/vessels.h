@@ -34,6 +34,8 @@ v1::Launch draw_visitor_launch(const UniverseSpec& universe, const Motion& motio
                                uint32_t trade_count, Random& random);
 // One lot of the standing offer that every station has.
 v1::Trade make_station_trade(VesselId visitor, VesselId station);
+// One lot of the vendor offer that every station has if some cohort purchases.
+v1::Purchase make_station_purchase(VesselId buyer, VesselId station);
 // The flight whose first state is that of the bot's imported ship.
 Flight make_initial_flight(const Plan& plan, const BotPlan& bot);
 

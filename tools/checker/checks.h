@@ -32,4 +32,19 @@ v1::VesselAttributes free_detached_ports(const Run& run, const Vessel& host, con
 void check_detach_position(const Run& run, const Version& detach, uint64_t host_id,
                            Findings& findings);
 
+// Whether the retained `event` has the pose, payload, definition, partner and vendor offers that
+// `request` asks for.
+bool matches_station_fields(const Version& event, const v1::Request& request);
+// What one event may change of a vessel's modules, pose and vendor offers.
+void check_station_fields(const Version& event, const v1::VesselAttributes& before,
+                          Findings& findings);
+// `event` is the host's half of a Merge or the parent's half of a Split, and `other` the other
+// half. `before` is without the ports that `event` frees after a detach.
+void check_module_move(const Run& run, const Version& event, const v1::VesselAttributes& before,
+                       const Version& other, const v1::VesselAttributes& other_before,
+                       Findings& findings);
+void check_purchase(const Run& run, const Version& purchase, Findings& findings);
+// Whether both have the same offer_id and goods.
+bool have_equal_terms(const v1::Offer& first, const v1::Offer& second);
+
 }  // namespace subspace::checker

@@ -53,7 +53,8 @@ v1::VesselAttributes free_detached_ports(const Run& run, const Vessel& host, con
   const auto is_freed = [&](const v1::OccupiedPort& port) {
     const PortState state = get_port_state(run, host, event, port.visitor_id());
     if (state != PortState::kUncertain) return state == PortState::kFree;
-    if (event.message->partner_id() == port.visitor_id() && event.kind != v1::WRITE_KIND_TRADE) {
+    if (event.message->partner_id() == port.visitor_id() && event.kind != v1::WRITE_KIND_TRADE &&
+        event.kind != v1::WRITE_KIND_PURCHASE) {
       return event.kind == v1::WRITE_KIND_DOCK;
     }
     return std::ranges::count(event.message->attributes().occupied_ports(), port.visitor_id(),

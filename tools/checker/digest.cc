@@ -22,13 +22,17 @@ uint64_t hash_integers(Integers... values) {
 
 uint32_t truncate_to_nonzero(uint64_t hash) { return std::max(static_cast<uint32_t>(hash), 1U); }
 
-template <typename Message>
-void compact_state_of(Message& message) {
-  if (message.state().payload().empty()) return;
-  std::string& payload = *message.mutable_state()->mutable_payload();
+void compact_payload(std::string& payload) {
+  if (payload.empty()) return;
   const uint64_t hash = hash_bytes(payload);
   payload.clear();
   append_big_endian(payload, hash);
+}
+
+template <typename Message>
+void compact_state_of(Message& message) {
+  if (!message.state().payload().empty())
+    compact_payload(*message.mutable_state()->mutable_payload());
 }
 
 void compact_new_vessel(v1::NewVessel& vessel) {
@@ -133,6 +137,13 @@ void compact_request(v1::Request& request) {
   } else if (request.has_separate()) {
     compact_state_of(*request.mutable_separate());
     compact_new_vessel(*request.mutable_separate()->mutable_part());
+  } else if (request.has_split()) {
+    compact_payload(*request.mutable_split()->mutable_payload());
+    request.mutable_split()->set_definition(hash_definition(request.split().definition()));
+  } else if (request.has_set_docked_state()) {
+    compact_payload(*request.mutable_set_docked_state()->mutable_payload());
+  } else if (request.merge().has_definition()) {
+    request.mutable_merge()->set_definition(hash_definition(request.merge().definition()));
   } else if (request.has_change_definition()) {
     request.mutable_change_definition()->set_definition(
         hash_definition(request.change_definition().definition()));

@@ -37,6 +37,12 @@ Cargo get_requested_change(const v1::Request& request, uint64_t vessel_id) {
     const int64_t lots = int64_t{trade.lot_count()} * (trade.visitor_id() == vessel_id ? 1 : -1);
     return add_goods(add_goods({}, trade.offer().gives(), lots), trade.offer().takes(), -lots);
   }
+  if (request.has_purchase()) {
+    const v1::Offer& offer = request.purchase().offer();
+    const int64_t lots = request.purchase().lot_count();
+    return add_goods(add_goods({}, offer.gives(), lots), offer.takes(), -lots);
+  }
+  if (request.has_split()) return add_goods({}, request.split().cargo(), -1);
   if (request.has_discard_cargo()) return add_goods({}, request.discard_cargo().goods(), -1);
   const v1::OperatorRequest& operation = request.operator_request();
   return add_goods(add_goods({}, operation.grant_goods().goods()), operation.take_goods().goods(),
@@ -45,7 +51,8 @@ Cargo get_requested_change(const v1::Request& request, uint64_t vessel_id) {
 
 void check_cargo(const Vessel& vessel, const Version& event, const v1::VesselAttributes& before,
                  Findings& findings) {
-  if (event.is_removal()) return;
+  // check_partner() compares the gain of a merge with the cargo of the visitor.
+  if (event.is_removal() || event.kind == v1::WRITE_KIND_MERGE) return;
   const v1::VesselAttributes& after = event.message->attributes();
   const Cargo change = get_cargo_change(before, after);
   const auto requests_change = [&](const SentRequest* sent) {
@@ -57,7 +64,8 @@ void check_cargo(const Vessel& vessel, const Version& event, const v1::VesselAtt
     is_valid = vessel.initial == nullptr || change == add_goods({}, vessel.initial->cargo());
   } else if (event.kind == v1::WRITE_KIND_TRADE || event.kind == v1::WRITE_KIND_SEPARATE ||
              event.kind == v1::WRITE_KIND_GRANT_GOODS || event.kind == v1::WRITE_KIND_TAKE_GOODS ||
-             event.kind == v1::WRITE_KIND_DISCARD_CARGO) {
+             event.kind == v1::WRITE_KIND_DISCARD_CARGO || event.kind == v1::WRITE_KIND_SPLIT ||
+             event.kind == v1::WRITE_KIND_PURCHASE) {
     is_valid = event.write == nullptr ||
                (event.write->is_acknowledged()
                     ? requests_change(static_cast<const SentRequest*>(event.write))
@@ -90,6 +98,11 @@ bool differs_by_one_link(const v1::VesselAttributes& undocked, const v1::VesselA
          ports == get_ports(undocked);
 }
 
+bool moves_modules(const Version& event) {
+  return event.kind == v1::WRITE_KIND_MERGE ||
+         (event.kind == v1::WRITE_KIND_SPLIT && event.sequence != 1);
+}
+
 void check_ports(const Version& event, const v1::VesselAttributes& before, Findings& findings) {
   const v1::VesselAttributes& after = event.message->attributes();
   const uint64_t partner_id = event.message->partner_id();
@@ -98,11 +111,34 @@ void check_ports(const Version& event, const v1::VesselAttributes& before, Findi
   if (event.kind == v1::WRITE_KIND_UNDOCK)
     is_valid = differs_by_one_link(after, before, partner_id);
   if (event.kind == v1::WRITE_KIND_DETACH) is_valid = before.host_id() != 0 && after.host_id() == 0;
-  if (event.is_removal()) is_valid = before.host_id() == 0 && before.occupied_ports().empty();
+  if (event.is_removal())
+    is_valid = before.host_id() == partner_id && before.occupied_ports().empty();
+  // check_module_move() compares the ports.
+  if (moves_modules(event)) is_valid = before.host_id() == after.host_id();
   if (!is_valid) {
     findings.report(kConservation, "{} makes an invalid change of ports, from {{{}}} to {{{}}}",
                     describe(event), before.ShortDebugString(), after.ShortDebugString());
   }
+}
+
+bool repeats_state(const Version& previous, const Version& event) {
+  if (event.kind != v1::WRITE_KIND_SET_DOCKED_STATE) return previous.state_hash == event.state_hash;
+  return previous.motion == nullptr || *previous.motion == *event.motion;
+}
+
+bool is_operator_undock(const Version& event) {
+  return event.kind == v1::WRITE_KIND_UNDOCK && event.message->actor_id() == 0;
+}
+
+// The visitor of an operator's undock keeps the legs of its host that start later.
+void check_inherited_legs(const Version& visitor, const Version& host, Findings& findings) {
+  v1::FlightPlan later;
+  for (const v1::Leg& leg : host.message->attributes().flight_plan().legs()) {
+    if (leg.start_time() > visitor.stamp) *later.add_legs() = leg;
+  }
+  if (!later.legs().empty()) findings.add_count("operator_undocks_with_legs");
+  if (!are_plans_equal(visitor.plan, later.legs().empty() ? nullptr : &later))
+    findings.report(kWriteRules, "{} lacks the later legs of its host", describe(visitor));
 }
 
 void check_unchanged_fields(const Vessel& vessel, const Version& event,
@@ -114,17 +150,18 @@ void check_unchanged_fields(const Vessel& vessel, const Version& event,
                          event.kind == v1::WRITE_KIND_DETACH ||
                          (event.kind == v1::WRITE_KIND_UNDOCK && before.host_id() != 0);
   if (!has_state && previous != nullptr &&
-      (previous->state_hash != event.state_hash || previous->state_time != event.state_time ||
+      (!repeats_state(*previous, event) || previous->state_time != event.state_time ||
        !are_plans_equal(previous->plan, event.plan))) {
     findings.report(kDurable, "{} does not repeat the previous state", describe(event));
   }
-  if (has_state && event.kind != v1::WRITE_KIND_SEPARATE && event.plan != nullptr)
+  if (has_state && event.kind != v1::WRITE_KIND_SEPARATE && !is_operator_undock(event) &&
+      event.plan != nullptr)
     findings.report(kWriteRules, "{} leaves its host with a flight plan", describe(event));
   if ((before.name() != after.name() && event.kind != v1::WRITE_KIND_RENAME) ||
-      before.port_count() != after.port_count() ||
+      (before.port_count() != after.port_count() && !moves_modules(event)) ||
       (before.owner_id() != after.owner_id() && event.kind != v1::WRITE_KIND_TRANSFER_OWNERSHIP) ||
       (before.definition_hash() != after.definition_hash() &&
-       event.kind != v1::WRITE_KIND_CHANGE_DEFINITION)) {
+       event.kind != v1::WRITE_KIND_CHANGE_DEFINITION && event.kind != v1::WRITE_KIND_MERGE)) {
     findings.report(kDurable, "{} changes unrelated attributes, from {{{}}} to {{{}}}",
                     describe(event), before.ShortDebugString(), after.ShortDebugString());
   }
@@ -171,7 +208,10 @@ void check_partner(const Run& run, const Vessel& vessel, const Version& event, F
   const bool is_retained = other != nullptr && other->is_retained;
   if (!is_retained && event.stamp <= run.cleanup_floor) return;
   findings.add_count("paired_versions");
-  if (!is_retained || other->kind != event.kind || other->stamp != event.stamp ||
+  const v1::WriteKind other_kind = event.is_removal()                   ? v1::WRITE_KIND_MERGE
+                                   : event.kind == v1::WRITE_KIND_MERGE ? v1::WRITE_KIND_REMOVE
+                                                                        : event.kind;
+  if (!is_retained || other->kind != other_kind || other->stamp != event.stamp ||
       other->message->partner_id() != vessel.id ||
       other->message->partner_sequence() != event.sequence) {
     findings.report(kDurable, "{} is half of a write: vessel {} has no matching sequence {}",
@@ -181,9 +221,19 @@ void check_partner(const Run& run, const Vessel& vessel, const Version& event, F
   check_range(run, event, *other, findings);
   const v1::VesselAttributes* before = run.find_previous_attributes(vessel, event);
   const v1::VesselAttributes* other_before = run.find_previous_attributes(*partner, *other);
-  if (before != nullptr && other_before != nullptr &&
-      get_cargo_change(*before, message.attributes()) !=
-          get_cargo_change(other->message->attributes(), *other_before)) {
+  if (before == nullptr || other_before == nullptr) return;
+  if (is_operator_undock(event) && before->host_id() != 0)
+    check_inherited_legs(event, *other, findings);
+  if (moves_modules(event)) {
+    check_module_move(run, event, free_detached_ports(run, vessel, event, *before), *other,
+                      *other_before, findings);
+  }
+  const auto get_holdings = [](const Version& version) -> const v1::VesselAttributes& {
+    return version.is_removal() ? v1::VesselAttributes::default_instance()
+                                : version.message->attributes();
+  };
+  if (get_cargo_change(*before, get_holdings(event)) !=
+      get_cargo_change(get_holdings(*other), *other_before)) {
     findings.report(kConservation, "the cargo changes of {} and {} do not add up to zero",
                     describe(event), describe(*other));
   }
@@ -204,6 +254,7 @@ void check_events(const Run& run, const Vessel& vessel, Findings& findings) {
       check_plan_update(run, vessel, version, findings);
     if (!version.is_event()) continue;
     if (version.is_paired()) check_partner(run, vessel, version, findings);
+    if (version.kind == v1::WRITE_KIND_PURCHASE) check_purchase(run, version, findings);
     if (const v1::VesselAttributes* before = run.find_previous_attributes(vessel, version)) {
       findings.add_count("events");
       check_cargo(vessel, version, *before, findings);
@@ -211,6 +262,7 @@ void check_events(const Run& run, const Vessel& vessel, Findings& findings) {
       if (version.kind == v1::WRITE_KIND_DETACH)
         check_detach_position(run, version, before->host_id(), findings);
       check_unchanged_fields(vessel, version, *before, findings);
+      check_station_fields(version, *before, findings);
       check_operator_stamp(run, vessel, version, *before, findings);
     }
   }

@@ -26,6 +26,17 @@ bool is_trade_visitor(const Version& version, const v1::VesselAttributes& before
          version.vessel_id;
 }
 
+// check_module_move() verifies that the part has the owner of the module.
+bool splits_own_module(const Run& run, const Version& parent, const v1::VesselAttributes& before) {
+  const Vessel* part =
+      run.find_vessel(parent.message == nullptr ? 0 : parent.message->partner_id());
+  const Version* first = part == nullptr ? nullptr : part->find_version(1);
+  if (first == nullptr || first->message == nullptr)
+    return std::ranges::count(before.modules(), parent.write->player_id, &v1::Module::owner_id) > 0;
+  const v1::VesselAttributes& attributes = first->message->attributes();
+  return attributes.owner_id() == parent.write->player_id && attributes.cargo().empty();
+}
+
 bool has_access(const Run& run, const Version& version, const v1::VesselAttributes& before) {
   const uint64_t actor_id = version.write->player_id;
   if (actor_id == before.owner_id()) return true;
@@ -33,9 +44,18 @@ bool has_access(const Run& run, const Version& version, const v1::VesselAttribut
   switch (version.kind) {
     case v1::WRITE_KIND_UPDATE:
     case v1::WRITE_KIND_SEPARATE:
-    case v1::WRITE_KIND_CHANGE_DEFINITION:
+    case v1::WRITE_KIND_SET_DOCKED_STATE:
+    case v1::WRITE_KIND_PURCHASE:
     case v1::WRITE_KIND_DISCARD_CARGO:
       return is_granted(run, access.piloting(), actor_id);
+    case v1::WRITE_KIND_CHANGE_DEFINITION:
+      return is_granted(run, access.piloting(), actor_id) ||
+             is_granted(run, access.merging(), actor_id);
+    case v1::WRITE_KIND_MERGE:
+      return is_granted(run, access.merging(), actor_id);
+    case v1::WRITE_KIND_SPLIT:
+      return is_granted(run, access.piloting(), actor_id) ||
+             splits_own_module(run, version, before);
     case v1::WRITE_KIND_DOCK:
       return is_granted(run, version.host_id != 0 ? access.piloting() : access.docking(), actor_id);
     case v1::WRITE_KIND_TRADE:
@@ -161,16 +181,8 @@ void check_control(const Run& run, const Vessel& vessel, Findings& findings) {
 void check_offer(const Version& version, const v1::VesselAttributes& before, Findings& findings) {
   const v1::Trade& trade = static_cast<const SentRequest*>(version.write)->content.trade();
   if (!version.write->is_acknowledged() || trade.host_id() != version.vessel_id) return;
-  const auto to_comparable = [](const v1::Offer& offer) {
-    std::map<uint32_t, std::pair<uint64_t, uint64_t>> quantities;
-    for (const v1::Goods& goods : offer.gives())
-      quantities[goods.good_id()].first = goods.quantity();
-    for (const v1::Goods& goods : offer.takes())
-      quantities[goods.good_id()].second = goods.quantity();
-    return std::pair(offer.offer_id(), quantities);
-  };
   if (std::ranges::none_of(before.offers(), [&](const v1::Offer& offer) {
-        return to_comparable(offer) == to_comparable(trade.offer()) &&
+        return have_equal_terms(offer, trade.offer()) &&
                (offer.is_standing() || trade.lot_count() == 1) &&
                (offer.player_id() == 0 || offer.player_id() == version.write->player_id);
       })) {

@@ -24,8 +24,12 @@ void check_range(const Run& run, const Version& event, const Version& other, Fin
   const auto get_carrier = [](const Version& version) {
     return version.host_id != 0 ? version.host_id : version.vessel_id;
   };
-  if (!is_dock && (event.kind != v1::WRITE_KIND_TRADE || get_carrier(event) == get_carrier(other)))
-    return;
+  const bool is_purchase = event.kind == v1::WRITE_KIND_PURCHASE;
+  const bool is_trade = is_purchase || event.kind == v1::WRITE_KIND_TRADE;
+  if (!is_dock && (!is_trade || get_carrier(event) == get_carrier(other))) return;
+  // A purchase reads each host from its history, in which a keyframe may replace an update.
+  const int host_count = is_purchase ? (event.host_id != 0) + (other.host_id != 0) : 0;
+  const double tolerance_m = host_count * (run.settings.position_tolerance_mm() / 1e3);
   const uint32_t max_distance =
       is_dock ? run.settings.dock_distance_m() : run.settings.trade_distance_m();
   const Outcome* write = event.write != nullptr ? event.write : other.write;
@@ -36,7 +40,7 @@ void check_range(const Run& run, const Version& event, const Version& other, Fin
     for (const Location& written : locate_party(run, other, write)) {
       if (first.is_ambiguous || written.is_ambiguous) return;
       const Location second = run.propagator.convert_to_frame(written, first.body_id, event.stamp);
-      const double margin = first.error_m + second.error_m;
+      const double margin = first.error_m + second.error_m + tolerance_m;
       const double distance = (first.state.position - second.state.position).get_length();
       const double speed = (first.state.velocity - second.state.velocity).get_length();
       if (distance <= max_distance + margin &&

@@ -83,6 +83,7 @@ uint64_t get_only_sought_vessel(const Outcome& request) {
 std::string refute_not_found(const Run& run, const Outcome& request, Read read) {
   const Vessel* vessel = run.find_vessel(get_only_sought_vessel(request));
   if (vessel == nullptr) return {};
+  if (request.player_id != 0 && can_lack_module_or_offer(run, request, read)) return {};
   read.barrier = request.sent_at;
   read.lag_ms = read.time - request.time_when_sent;
   const bool seeks_definition =

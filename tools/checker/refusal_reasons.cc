@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "checker/checks.h"
 #include "checker/clock_check.h"
 
 namespace subspace::checker {
@@ -49,11 +50,17 @@ class RefusalReasons {
       case v1::DOCKED:
         if (content_.has_find_approaches())
           return can_have(content_.find_approaches().vessel_id(), &v1::VesselAttributes::host_id);
-        return can_any_vessel_have([](const v1::VesselAttributes& attributes) {
-          return attributes.host_id() != 0 || !attributes.occupied_ports().empty();
+        return can_any_vessel_have([&](const v1::VesselAttributes& attributes) {
+          return attributes.host_id() != 0 || !attributes.occupied_ports().empty() ||
+                 (content_.has_remove() && !attributes.modules().empty());
         });
       case v1::NOT_DOCKED:
-        if (content_.has_detach())
+        if (content_.has_merge()) {
+          return can_have(content_.merge().visitor_id(), [&](const v1::VesselAttributes& visitor) {
+            return visitor.host_id() != content_.merge().host_id();
+          });
+        }
+        if (content_.has_detach() || content_.has_set_docked_state())
           return can_any_vessel_have(std::not_fn(&v1::VesselAttributes::host_id));
         return can_have(content_.undock().visitor_id(), [&](const v1::VesselAttributes& visitor) {
           return visitor.host_id() != content_.undock().host_id();
@@ -65,6 +72,27 @@ class RefusalReasons {
       default:
         return true;
     }
+  }
+
+  bool can_lack_module_or_offer() const {
+    if (const v1::Split& split = content_.split(); split.module_id() != 0) {
+      return can_have(split.vessel_id(), [&](const v1::VesselAttributes& attributes) {
+        return std::ranges::count(attributes.modules(), split.module_id(),
+                                  &v1::Module::module_id) == 0;
+      });
+    }
+    if (!content_.has_purchase()) return false;
+    const v1::Purchase& purchase = content_.purchase();
+    const Vessel* station = run_.find_vessel(purchase.station_id());
+    if (station == nullptr) return true;
+    const Candidates candidates = find_candidates(run_, *station, read_);
+    return candidates.can_be_absent ||
+           std::ranges::any_of(candidates.versions, &Version::is_removal) ||
+           can_have(station->id, [&](const v1::VesselAttributes& attributes) {
+             return std::ranges::none_of(attributes.vendor_offers(), [&](const v1::Offer& offer) {
+               return have_equal_terms(offer, purchase.offer());
+             });
+           });
   }
 
  private:
@@ -87,6 +115,11 @@ class RefusalReasons {
   }
 
   bool can_lack_ownership() const {
+    if (can_have(content_.purchase().station_id(), [](const v1::VesselAttributes& station) {
+          return std::ranges::any_of(station.vendor_offers(), &v1::Offer::player_id);
+        })) {
+      return true;
+    }
     return can_any_vessel_have([&](const v1::VesselAttributes& attributes) {
       // An offer to one player is closed to its owner too.
       return attributes.owner_id() != request_.player_id ||
@@ -98,9 +131,12 @@ class RefusalReasons {
   bool can_port_be_occupied() const {
     const v1::Dock& dock = content_.dock();
     return can_have(dock.host_id(), [&](const v1::VesselAttributes& host) {
-      return dock.has_port() ? std::ranges::count(host.occupied_ports(), dock.port(),
-                                                  &v1::OccupiedPort::port) > 0
-                             : std::cmp_equal(host.occupied_ports_size(), host.port_count());
+      return dock.has_port()
+                 ? std::ranges::count(host.occupied_ports(), dock.port(), &v1::OccupiedPort::port) +
+                           std::ranges::count(host.modules(), dock.port(), &v1::Module::port) >
+                       0
+                 : std::cmp_equal(host.occupied_ports_size() + host.modules_size(),
+                                  host.port_count());
     });
   }
 
@@ -114,6 +150,9 @@ class RefusalReasons {
     return can_lack(trade.host_id(), trade.offer().gives(), trade.lot_count()) ||
            can_lack(trade.visitor_id(), trade.offer().takes(), trade.lot_count()) ||
            can_lack(content_.separate().vessel_id(), content_.separate().part().cargo(), 1) ||
+           can_lack(content_.split().vessel_id(), content_.split().cargo(), 1) ||
+           can_lack(content_.purchase().vessel_id(), content_.purchase().offer().takes(),
+                    content_.purchase().lot_count()) ||
            can_lack(content_.discard_cargo().vessel_id(), content_.discard_cargo().goods(), 1);
   }
 
@@ -184,6 +223,10 @@ class RefusalReasons {
 bool can_reason_be_true(const Run& run, const Outcome& request, v1::ErrorCode code,
                         const Read& frame) {
   return RefusalReasons(run, request, frame).can_be_true(code);
+}
+
+bool can_lack_module_or_offer(const Run& run, const Outcome& request, const Read& frame) {
+  return RefusalReasons(run, request, frame).can_lack_module_or_offer();
 }
 
 }  // namespace subspace::checker

@@ -9,4 +9,7 @@ namespace subspace::checker {
 bool can_reason_be_true(const Run& run, const Outcome& request, v1::ErrorCode code,
                         const Read& frame);
 
+// Whether a Split may have lacked its module, or a Purchase its station or offer.
+bool can_lack_module_or_offer(const Run& run, const Outcome& request, const Read& frame);
+
 }  // namespace subspace::checker

@@ -108,8 +108,8 @@ bool Run::can_be_deleted(const Vessel& vessel) const {
   return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
     const auto& versions = sent->reply.operator_result().versions();
     const int64_t stamp = versions.empty() ? sent->reply.write().stamp() : versions[0].stamp();
-    return get_write_kind(sent->content) == v1::WRITE_KIND_REMOVE && !sent->is_refused &&
-           std::max(sent->time_when_sent, stamp) <= cleanup_floor;
+    return get_vessel_write_kind(sent->content, vessel.id) == v1::WRITE_KIND_REMOVE &&
+           !sent->is_refused && std::max(sent->time_when_sent, stamp) <= cleanup_floor;
   });
 }
 
@@ -117,6 +117,7 @@ std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
   const v1::OperatorRequest& operation = request.operator_request();
   if (operation.has_grant_goods()) return {operation.grant_goods().vessel_id()};
   if (operation.has_set_lead_limit()) return {operation.set_lead_limit().vessel_id()};
+  if (operation.has_set_vendor_offers()) return {operation.set_vendor_offers().vessel_id()};
   if (operation.has_take_goods()) return {operation.take_goods().vessel_id()};
   if (operation.has_rename_vessel()) return {operation.rename_vessel().vessel_id()};
   if (operation.has_remove_vessel()) return {operation.remove_vessel().vessel_id()};
@@ -148,6 +149,14 @@ std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
       return {request.rename().vessel_id()};
     case v1::Request::kDiscardCargo:
       return {request.discard_cargo().vessel_id()};
+    case v1::Request::kMerge:
+      return {request.merge().visitor_id(), request.merge().host_id()};
+    case v1::Request::kSplit:
+      return {request.split().vessel_id()};
+    case v1::Request::kSetDockedState:
+      return {request.set_docked_state().vessel_id()};
+    case v1::Request::kPurchase:
+      return {request.purchase().vessel_id()};
     case v1::Request::kTakeControl:
       return {request.take_control().vessel_id()};
     case v1::Request::kReleaseControl:
@@ -175,6 +184,7 @@ std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {
   if (operation.has_create_vessels() || operation.has_relaunch()) return v1::WRITE_KIND_LAUNCH;
   if (operation.has_grant_goods()) return v1::WRITE_KIND_GRANT_GOODS;
   if (operation.has_set_lead_limit()) return v1::WRITE_KIND_SET_ACCESS;
+  if (operation.has_set_vendor_offers()) return v1::WRITE_KIND_SET_VENDOR_OFFERS;
   if (operation.has_take_goods()) return v1::WRITE_KIND_TAKE_GOODS;
   if (operation.has_rename_vessel()) return v1::WRITE_KIND_RENAME;
   if (operation.has_remove_vessel()) return v1::WRITE_KIND_REMOVE;
@@ -206,9 +216,23 @@ std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {
       return v1::WRITE_KIND_RENAME;
     case v1::Request::kDiscardCargo:
       return v1::WRITE_KIND_DISCARD_CARGO;
+    case v1::Request::kMerge:
+      return v1::WRITE_KIND_MERGE;
+    case v1::Request::kSplit:
+      return v1::WRITE_KIND_SPLIT;
+    case v1::Request::kSetDockedState:
+      return v1::WRITE_KIND_SET_DOCKED_STATE;
+    case v1::Request::kPurchase:
+      return v1::WRITE_KIND_PURCHASE;
     default:
       return std::nullopt;
   }
+}
+
+std::optional<v1::WriteKind> get_vessel_write_kind(const v1::Request& request, uint64_t vessel_id) {
+  if (request.has_merge() && request.merge().visitor_id() == vessel_id)
+    return v1::WRITE_KIND_REMOVE;
+  return get_write_kind(request);
 }
 
 uint64_t get_expected_sequence(const Outcome& outcome, uint64_t vessel_id) {
@@ -220,13 +244,14 @@ uint64_t get_expected_sequence(const Outcome& outcome, uint64_t vessel_id) {
     return write.visitor_id() == vessel_id ? write.expected_visitor_sequence()
                                            : write.expected_host_sequence();
   };
-  return std::max({request.change_definition().expected_sequence(),
-                   request.separate().expected_sequence(), request.remove().expected_sequence(),
-                   request.set_offers().expected_sequence(),
-                   request.transfer_ownership().expected_sequence(),
-                   request.set_access().expected_sequence(), request.rename().expected_sequence(),
-                   request.discard_cargo().expected_sequence(), get_for_role(request.dock()),
-                   get_for_role(request.undock()), get_for_role(request.trade())});
+  return std::max(
+      {request.change_definition().expected_sequence(), request.separate().expected_sequence(),
+       request.remove().expected_sequence(), request.set_offers().expected_sequence(),
+       request.transfer_ownership().expected_sequence(), request.set_access().expected_sequence(),
+       request.rename().expected_sequence(), request.discard_cargo().expected_sequence(),
+       get_for_role(request.dock()), get_for_role(request.undock()), get_for_role(request.trade()),
+       get_for_role(request.merge()), request.split().expected_sequence(),
+       request.set_docked_state().expected_sequence(), request.purchase().expected_sequence()});
 }
 
 std::string describe(const VersionDigest& version) {

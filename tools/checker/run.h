@@ -70,7 +70,11 @@ struct Version : VersionDigest {
   bool is_removal() const { return kind == v1::WRITE_KIND_REMOVE; }
   bool is_paired() const {
     return kind == v1::WRITE_KIND_DOCK || kind == v1::WRITE_KIND_UNDOCK ||
-           kind == v1::WRITE_KIND_TRADE || kind == v1::WRITE_KIND_SEPARATE;
+           kind == v1::WRITE_KIND_TRADE || kind == v1::WRITE_KIND_SEPARATE ||
+           kind == v1::WRITE_KIND_SPLIT || kind == v1::WRITE_KIND_MERGE || is_merged_visitor();
+  }
+  bool is_merged_visitor() const {
+    return is_removal() && message != nullptr && message->partner_id() != 0;
   }
 
   // The read-back returned it. Other versions are reconstructed from acknowledgements, and their
@@ -110,7 +114,7 @@ struct Vessel {
   std::vector<const SentRequest*> requests;
   // The partner id and partner sequence of each version of a two-vessel write, by sequence.
   std::map<uint64_t, std::pair<uint64_t, uint64_t>> pairs;
-  // What created it, if known. A Relaunch has no `initial`.
+  // What created it, if known. A Relaunch or Split has no `initial`.
   const SentRequest* creation = nullptr;
   const v1::NewVessel* initial = nullptr;
   const v1::ImportedVessel* imported = nullptr;
@@ -248,6 +252,8 @@ std::vector<uint64_t> get_named_vessels(const Outcome& outcome);
 std::optional<int64_t> get_client_stamp(const Outcome& outcome);
 // The kind of the versions that `request` writes, if it writes any.
 std::optional<v1::WriteKind> get_write_kind(const v1::Request& request);
+// The same for one of its vessels: the two halves of a Merge differ.
+std::optional<v1::WriteKind> get_vessel_write_kind(const v1::Request& request, uint64_t vessel_id);
 // Zero if the write is unconditional.
 uint64_t get_expected_sequence(const Outcome& outcome, uint64_t vessel_id);
 

@@ -54,7 +54,8 @@ void StampCheck::check_server_stamp(const SentRequest& write, int64_t stamp) {
     findings_.report(kWriteRules, "{} was sent at time {} and stamped {}", describe(write),
                      write.time_when_sent, stamp);
   }
-  if ((get_named_vessels(write).size() == 2 || write.content.has_detach()) &&
+  if ((get_named_vessels(write).size() == 2 || write.content.has_detach() ||
+       write.content.has_split() || write.content.has_purchase()) &&
       clock_.is_warping_at(write.time_when_sent) && clock_.is_warping_at(stamp)) {
     findings_.report(kWriteRules, "{} was accepted at time {}, during the warp {{{}}}",
                      describe(write), stamp, clock_.get_clock().ShortDebugString());

@@ -239,27 +239,43 @@ class ViewScan {
       } else if (version.motion == nullptr) {
         presence.is_unknown = true;
       } else {
-        add_location(version, candidates.can_be_thinned, presence);
+        add_locations(version, candidates.can_be_thinned, presence);
       }
     }
   }
 
-  void add_location(const Version& version, bool can_be_thinned, Presence& presence) const {
+  // A view may lag behind the start of a leg as behind a write, so each leg that was in effect
+  // within the lag gives one location.
+  void add_locations(const Version& version, bool can_be_thinned, Presence& presence) const {
     const double tolerance_m = can_be_thinned ? run_.settings.position_tolerance_mm() / 1e3 : 0;
+    Motion motion = *version.motion;
+    int64_t state_time = version.state_time;
+    for (int index = 0; version.plan != nullptr && index < version.plan->legs_size(); ++index) {
+      const v1::Leg& leg = version.plan->legs(index);
+      if (leg.start_time() > view_.read.time) break;
+      if (leg.start_time() > view_.read.time - view_.read.lag_ms)
+        add_location(motion, state_time, tolerance_m, presence);
+      motion = to_motion(leg.motion());
+      state_time = leg.start_time();
+    }
+    if (state_time != version.state_time) findings_.add_count("locations_on_legs");
+    add_location(motion, state_time, tolerance_m, presence);
+  }
 
-    const auto locate_at = [&](int64_t time) { return run_.locate_version(version, time); };
+  void add_location(const Motion& motion, int64_t state_time, double tolerance_m,
+                    Presence& presence) const {
+    const auto locate_at = [&](int64_t time) {
+      return run_.propagator.locate(motion, state_time, time);
+    };
     Location location = locate_at(view_.read.time);
     location.error_m += tolerance_m;
     presence.is_unknown |= location.is_ambiguous;
     // The position jumps when thrust ends, and a view may lag behind that.
-    if (!is_landing() && version.motion->has_thrust() &&
-        view_.read.time - view_.read.lag_ms <= version.state_time + kThrustDurationMs) {
-      location.error_m += get_max_thrust_offset(*version.motion, get_lag_seconds());
+    if (!is_landing() && motion.has_thrust() &&
+        view_.read.time - view_.read.lag_ms <= state_time + kThrustDurationMs) {
+      location.error_m += get_max_thrust_offset(motion, get_lag_seconds());
     }
-    // So it may behind the start of a leg.
-    presence.is_unknown |=
-        !list_leg_times(version.plan, view_.read.time - view_.read.lag_ms, view_.read.time).empty();
-    if (!is_landing() && (location.is_crashed || location.body_id != version.motion->body_id)) {
+    if (!is_landing() && (location.is_crashed || location.body_id != motion.body_id)) {
       const Location earlier = locate_at(view_.read.time - view_.read.lag_ms);
       presence.is_unknown |=
           earlier.is_crashed != location.is_crashed || earlier.body_id != location.body_id;

@@ -15,7 +15,7 @@ struct Creation {
   const v1::ImportedVessel* imported = nullptr;
 };
 
-// By stamp and state hash. Relaunches are under {0, 0}.
+// By stamp and state hash. Relaunches and splits are under {0, 0}.
 using UnknownCreations = std::multimap<std::pair<int64_t, uint32_t>, Creation>;
 
 std::vector<Creation> get_creations(const SentRequest& sent) {
@@ -24,7 +24,7 @@ std::vector<Creation> get_creations(const SentRequest& sent) {
   if (request.has_separate()) {
     return {{&sent, request.separate().stamp(), &request.separate().part()}};
   }
-  if (request.operator_request().has_relaunch()) return {{&sent}};
+  if (request.operator_request().has_relaunch() || request.has_split()) return {{&sent}};
   std::vector<Creation> creations;
   for (const v1::ImportedVessel& imported : request.operator_request().create_vessels().vessels()) {
     creations.push_back({&sent, imported.stamp(), &imported.vessel(), &imported});
@@ -40,8 +40,8 @@ auto to_comparable(const v1::Grant& grant) {
 
 auto to_comparable(const v1::AccessPolicy& access) {
   return std::tuple(to_comparable(access.piloting()), to_comparable(access.docking()),
-                    to_comparable(access.trading()), access.lead_limit_ms(), access.hides_cargo(),
-                    access.is_unlisted());
+                    to_comparable(access.trading()), to_comparable(access.merging()),
+                    access.lead_limit_ms(), access.hides_cargo(), access.is_unlisted());
 }
 
 auto to_comparable(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
@@ -56,10 +56,11 @@ auto to_comparable(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) 
 // Whether `sent` asks for the retained event `version` of a vessel that already existed.
 bool matches_request(const Version& version, const SentRequest& sent) {
   const v1::Request& request = sent.content;
-  if (get_write_kind(request) != version.kind) return false;
+  if (get_vessel_write_kind(request, version.vessel_id) != version.kind) return false;
   const v1::VesselVersion& message = *version.message;
   const v1::VesselAttributes& attributes = message.attributes();
-  if (message.actor_id() != sent.player_id) return false;
+  if (message.actor_id() != sent.player_id || !matches_station_fields(version, request))
+    return false;
   if (const auto named = get_named_vessels(request); named.size() == 2) {
     return message.partner_id() == (named[0] == version.vessel_id ? named[1] : named[0]);
   }
@@ -88,7 +89,10 @@ bool matches_request(const Version& version, const SentRequest& sent) {
 
 bool matches_creation(const Version& version, const Creation& creation) {
   if (get_write_kind(creation.request->content) != version.kind) return false;
-  if (creation.initial == nullptr) return version.message->actor_id() == 0;
+  if (creation.initial == nullptr) {
+    return version.message->actor_id() == creation.request->player_id &&
+           matches_station_fields(version, creation.request->content);
+  }
   const v1::NewVessel& initial = *creation.initial;
   const v1::VesselAttributes& attributes = version.message->attributes();
   const uint64_t owner_id =
@@ -243,14 +247,14 @@ class WriteMatcher {
     const v1::WriteResult& result = sent.reply.write();
     const std::vector<uint64_t> named = get_named_vessels(sent.content);
     for (size_t index = 0; index < named.size(); ++index) {
-      const bool is_partner = index == 1 || sent.content.has_separate();
+      const bool is_partner = index == 1 || sent.content.has_separate() || sent.content.has_split();
       Version expected{{named[index], is_partner ? result.partner_sequence() : result.sequence(),
-                        result.stamp(), *get_write_kind(sent.content)}};
+                        result.stamp(), *get_vessel_write_kind(sent.content, named[index])}};
       expected.write = &sent;
       if (sent.content.has_separate()) set_state(expected, sent.content.separate());
       if (!is_partner) expected.host_id = sent.content.dock().host_id();
       Vessel& vessel = run_.get_or_add_vessel(named[index]);
-      if (expected.is_paired()) {
+      if (expected.is_paired() || sent.content.has_merge()) {
         vessel.pairs[expected.sequence] = is_partner
                                               ? std::pair(result.vessel_id(), result.sequence())
                                               : std::pair(named[1], result.partner_sequence());
@@ -327,7 +331,7 @@ class WriteMatcher {
            ++entry) {
         if (!matches_creation(version, entry->second)) continue;
         set_creation(vessel, entry->second);
-        // Any unknown relaunch matches, so its send time proves nothing.
+        // Any unknown relaunch or similar split matches, so its send time proves nothing.
         if (vessel.initial != nullptr) version.write = vessel.creation;
         shared_.unknown_creations.erase(entry);
         return;

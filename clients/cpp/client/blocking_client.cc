@@ -220,6 +220,42 @@ Result<v1::WriteResult> BlockingClient::trade(VesselId visitor, VesselId host,
   return extract_result(call(request), &v1::Reply::write);
 }
 
+Result<v1::WriteResult> BlockingClient::set_docked_state(VesselId vessel, const v1::Pose& pose,
+                                                         std::string payload) {
+  v1::SetDockedState request;
+  request.set_vessel_id(vessel.value);
+  *request.mutable_pose() = pose;
+  request.set_payload(std::move(payload));
+  return extract_result(call(request), &v1::Reply::write);
+}
+
+Result<v1::WriteResult> BlockingClient::merge(VesselId visitor, VesselId host,
+                                              std::optional<std::string> definition) {
+  v1::Merge request;
+  request.set_visitor_id(visitor.value);
+  request.set_host_id(host.value);
+  if (definition) request.set_definition(*std::move(definition));
+  return extract_result(call(std::move(request)), &v1::Reply::write);
+}
+
+Result<VesselId> BlockingClient::split(VesselId vessel, VesselId module, std::string definition) {
+  v1::Split request;
+  request.set_vessel_id(vessel.value);
+  request.set_module_id(module.value);
+  request.set_definition(std::move(definition));
+  return extract_vessel_id(call(std::move(request)));
+}
+
+Result<v1::WriteResult> BlockingClient::purchase(VesselId vessel, VesselId station,
+                                                 const v1::Offer& offer, uint32_t lot_count) {
+  v1::Purchase request;
+  request.set_vessel_id(vessel.value);
+  request.set_station_id(station.value);
+  *request.mutable_offer() = offer;
+  request.set_lot_count(lot_count);
+  return extract_result(call(request), &v1::Reply::write);
+}
+
 Result<v1::WriteResult> BlockingClient::transfer_ownership(VesselId vessel, PlayerId new_owner) {
   v1::TransferOwnership request;
   request.set_vessel_id(vessel.value);

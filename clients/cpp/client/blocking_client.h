@@ -56,6 +56,15 @@ class BlockingClient final : private ClientListener {
   Result<v1::WriteResult> set_access(VesselId vessel, const v1::AccessPolicy& access);
   Result<v1::WriteResult> rename(VesselId vessel, std::string name);
   Result<v1::WriteResult> discard_cargo(VesselId vessel, const std::vector<v1::Goods>& goods);
+  Result<v1::WriteResult> set_docked_state(VesselId vessel, const v1::Pose& pose,
+                                           std::string payload);
+  // `definition` replaces the host's.
+  Result<v1::WriteResult> merge(VesselId visitor, VesselId host,
+                                std::optional<std::string> definition = {});
+  // Returns the new vessel's id. A zero `module` splits off a part that is no module.
+  Result<VesselId> split(VesselId vessel, VesselId module, std::string definition = {});
+  Result<v1::WriteResult> purchase(VesselId vessel, VesselId station, const v1::Offer& offer,
+                                   uint32_t lot_count = 1);
   Result<> take_control(VesselId vessel);
   Result<> release_control(VesselId vessel);
 

@@ -146,8 +146,11 @@ class Client:
     async def remove(self, vessel_id: int) -> v1.WriteResult:
         return (await self.send(v1.Remove(vessel_id=vessel_id))).write
 
-    async def dock(self, visitor_id: int, host_id: int, port: int | None = None) -> v1.WriteResult:
-        return (await self.send(v1.Dock(visitor_id=visitor_id, host_id=host_id, port=port))).write
+    async def dock(
+        self, visitor_id: int, host_id: int, port: int | None = None, pose: v1.Pose | None = None
+    ) -> v1.WriteResult:
+        request = v1.Dock(visitor_id=visitor_id, host_id=host_id, port=port, pose=pose)
+        return (await self.send(request)).write
 
     async def undock(self, visitor_id: int, host_id: int) -> v1.WriteResult:
         return (await self.send(v1.Undock(visitor_id=visitor_id, host_id=host_id))).write
@@ -156,6 +159,28 @@ class Client:
         """Leaves a host that refuses undock()."""
         return (await self.send(v1.Detach(visitor_id=visitor_id))).write
 
+    async def set_docked_state(
+        self, vessel_id: int, pose: v1.Pose | None, payload: bytes
+    ) -> v1.WriteResult:
+        request = v1.SetDockedState(vessel_id=vessel_id, pose=pose, payload=payload)
+        return (await self.send(request)).write
+
+    async def merge(
+        self, visitor_id: int, host_id: int, definition: bytes | None = None
+    ) -> v1.WriteResult:
+        """Makes a docked visitor a module of its host. `definition` replaces the host's."""
+        request = v1.Merge(visitor_id=visitor_id, host_id=host_id, definition=definition)
+        return (await self.send(request)).write
+
+    async def split(
+        self, vessel_id: int, module_id: int = 0, *, name: str = "", definition: bytes = b"",
+        payload: bytes = b"", cargo: Iterable[v1.Goods] = ()
+    ) -> int:
+        """Returns the new vessel's id. Without `module_id`, it is a part that is no module."""
+        request = v1.Split(vessel_id=vessel_id, module_id=module_id, name=name,
+                           definition=definition, payload=payload, cargo=cargo)
+        return (await self.send(request)).write.vessel_id
+
     async def set_offers(self, vessel_id: int, offers: Iterable[v1.Offer]) -> v1.WriteResult:
         return (await self.send(v1.SetOffers(vessel_id=vessel_id, offers=offers))).write
 
@@ -163,6 +188,14 @@ class Client:
         self, visitor_id: int, host_id: int, offer: v1.Offer, lot_count: int = 1
     ) -> v1.WriteResult:
         request = v1.Trade(visitor_id=visitor_id, host_id=host_id, offer=offer, lot_count=lot_count)
+        return (await self.send(request)).write
+
+    async def purchase(
+        self, vessel_id: int, station_id: int, offer: v1.Offer, lot_count: int = 1
+    ) -> v1.WriteResult:
+        """Accepts one of the station's vendor_offers."""
+        request = v1.Purchase(
+            vessel_id=vessel_id, station_id=station_id, offer=offer, lot_count=lot_count)
         return (await self.send(request)).write
 
     async def transfer_ownership(self, vessel_id: int, new_owner_id: int) -> v1.WriteResult:

@@ -26,7 +26,11 @@ type WriteKind =
   | "transferOwnership"
   | "setAccess"
   | "rename"
-  | "discardCargo";
+  | "discardCargo"
+  | "merge"
+  | "split"
+  | "setDockedState"
+  | "purchase";
 
 type KnownResults = Record<WriteKind, v1.WriteResult> &
   Record<"warp" | "stopWarp" | "sync" | "getPlayerClock", v1.ClockResult> &

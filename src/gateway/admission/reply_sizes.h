@@ -9,6 +9,8 @@
 
 namespace subspace {
 
+// The part of get_max_version_bytes() for modules, the pose and the merging grant.
+size_t get_max_module_bytes(const v1::Settings& settings);
 size_t get_max_version_bytes(const v1::Settings& settings);
 size_t get_max_chat_message_bytes(const v1::Settings& settings);
 // `request` is a ListVessels, a FindApproaches or a ReadChat.

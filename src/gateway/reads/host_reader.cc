@@ -2,6 +2,7 @@
 
 #include "common/slot.h"
 #include "model/version.h"
+#include "shard/requests/request_kinds.h"
 
 namespace subspace {
 namespace {
@@ -10,6 +11,16 @@ constexpr Duration kPollInterval = 5ms;
 // Each check scans the unanswered calls to the player's shard.
 constexpr size_t kMaxChecksPerPoll = 4;
 constexpr size_t kMaxRunningCountPerShard = 4;
+
+StationReading make_station_reading(const v1::VesselVersion& station, uint32_t offer_id,
+                                    UniverseTime time) {
+  StationReading reading{station.sequence(), VesselId(station.vessel_id()),
+                         decode_motion_at(station, time), std::nullopt};
+  for (const v1::Offer& offer : station.attributes().vendor_offers()) {
+    if (offer.offer_id() == offer_id) reading.offer = offer;
+  }
+  return reading;
+}
 
 }  // namespace
 
@@ -20,22 +31,52 @@ HostReader::HostReader(GatewayContext& context, const PlayerLink& link)
       tasks_(context.loop) {}
 
 void HostReader::add_request(const v1::Request& request) {
-  const uint64_t request_id = request.request_id();
   ++unanswered_count_;
-  const auto on_host = [this, request_id](SubspaceId subspace, const v1::VesselRecord& record) {
-    const UniverseTime time(record.time());
-    HostReading reading{subspace, VesselId(record.version().vessel_id()),
-                        decode_motion_at(record.version(), time)};
-    if (record.has_version()) reading.time = time;
-    link_.submit_host_reading(request_id, reading);
-    --unanswered_count_;
+  add_read({request.request_id(),
+            Step::kVessel,
+            get_named_vessels(request).vessel.id,
+            VesselId(request.purchase().station_id()),
+            request.purchase().offer().offer_id(),
+            {}});
+}
+
+void HostReader::finish_read(VesselRead read, UniverseTime time, const v1::Reply& reply) {
+  const v1::VesselVersion& version = reply.vessel().version();
+  const VesselId host(version.attributes().host_id());
+  HostReading& reading = read.reading;
+  const auto read_next = [&](Step step, VesselId vessel) {
+    read.step = step;
+    read.vessel = vessel;
+    add_read(std::move(read));
   };
-  add_read({request_id, VesselId(request.detach().visitor_id()),
-            [this, request_id, on_host](SubspaceId subspace, const v1::VesselRecord& record) {
-              const VesselId host(record.version().attributes().host_id());
-              if (host == VesselId()) return on_host(subspace, {});
-              add_read({request_id, host, on_host});
-            }});
+  switch (read.step) {
+    case Step::kVessel:
+      if (host != VesselId()) return read_next(Step::kHost, host);
+      if (reply.has_vessel() && read.station != VesselId())
+        return read_next(Step::kStation, read.station);
+      break;
+    case Step::kHost:
+      // A host that is docked itself has no position; the vessel has left it since the first step.
+      if (!reply.has_vessel() || host != VesselId()) break;
+      reading.host = read.vessel;
+      reading.motion = decode_motion_at(version, time);
+      reading.time = time;
+      if (read.station != VesselId()) return read_next(Step::kStation, read.station);
+      break;
+    case Step::kStation:
+      if (!reply.has_vessel() && reply.error().code() != v1::NOT_FOUND) break;
+      reading.time = time;
+      reading.station = make_station_reading(version, read.offer_id, time);
+      if (host != VesselId()) return read_next(Step::kStationHost, host);
+      break;
+    case Step::kStationHost:
+      reading.station->carrier = read.vessel;
+      reading.station->carrier_motion = decode_motion_at(version, time);
+      if (!reply.has_vessel() || host != VesselId()) reading.station.reset();
+      break;
+  }
+  link_.submit_host_reading(read.request_id, reading);
+  --unanswered_count_;
 }
 
 void HostReader::add_read(VesselRead read) {
@@ -59,14 +100,15 @@ void HostReader::start_reads(ShardId shard) {
     // does not, and the entry that carries the reading is no earlier than it.
     const ClusterTime now = context_.clock.get_time();
     const Clock& clock = link_.get_clock();
-    auto on_reply = [this, shard, subspace = clock.get_subspace(now),
-                     on_done = std::move(read.on_done)](const v1::Reply& reply) mutable {
+    if (!read.reading.time) read.reading.subspace = clock.get_subspace(now);
+    const UniverseTime time = read.reading.time.value_or(clock.get_time(now));
+    const VesselId vessel = read.vessel;
+    auto on_reply = [this, shard, time, read = std::move(read)](const v1::Reply& reply) mutable {
       --queues_[shard].running_count;
-      on_done(subspace, reply.vessel());
+      finish_read(std::move(read), time, reply);
       start_reads(shard);
     };
-    context_.views.get_vessel_for_write(read.vessel, clock.get_time(now),
-                                        tasks_.guard(std::move(on_reply)));
+    context_.views.get_vessel_for_write(vessel, time, tasks_.guard(std::move(on_reply)));
   }
   if (queue.running_count == 0) queues_.erase(shard);
 }

@@ -7,22 +7,30 @@
 
 namespace subspace {
 
-// Supplies the HostReading for each Detach of one connection. A reading reflects every write that
-// was acknowledged before the Detach arrived, and the connection's own earlier writes.
+// Supplies the HostReading for each Detach, Split and Purchase of one connection. A reading
+// reflects every write that was acknowledged before the request arrived, and the connection's own
+// earlier writes.
 class HostReader {
  public:
   HostReader(GatewayContext& context, const PlayerLink& link);
 
-  // `request` is a Detach that has been submitted.
+  // `request` needs a reading, and has been submitted.
   void add_request(const v1::Request& request);
   size_t get_unanswered_count() const { return unanswered_count_; }
 
  private:
+  // The reads of one request, in order. All but the first are omitted if they have no vessel.
+  enum class Step { kVessel, kHost, kStation, kStationHost };
+
   struct VesselRead {
     uint64_t request_id;
+    Step step;
     VesselId vessel;
-    // Gets the player's subspace at the read.
-    Callback<void(SubspaceId, const v1::VesselRecord&)> on_done;
+    // Purchase only.
+    VesselId station;
+    uint32_t offer_id;
+    // The results so far. Once it has a time, the other steps read at that time.
+    HostReading reading;
   };
 
   // The reads of one shard, so that an unreachable shard delays no other.
@@ -33,6 +41,7 @@ class HostReader {
 
   void add_read(VesselRead read);
   void start_reads(ShardId shard);
+  void finish_read(VesselRead read, UniverseTime time, const v1::Reply& reply);
   void poll_waiting_reads();
 
   GatewayContext& context_;

@@ -24,7 +24,8 @@ constexpr size_t kMinCrowdSceneSize = 400;
 bool stores_content(const v1::Request& request) {
   return request.has_launch() || request.has_separate() || request.has_change_definition() ||
          request.has_set_offers() || request.has_set_access() || request.has_rename() ||
-         request.has_send_chat() || has_plan_update(request);
+         request.has_send_chat() || has_plan_update(request) || request.has_split() ||
+         request.has_set_docked_state() || request.merge().has_definition();
 }
 
 }  // namespace
@@ -143,9 +144,6 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   switch (request.kind_case()) {
     case v1::Request::kSendChat:
       return submit_request(request, now, context_.statistics.chat);
-    case v1::Request::kDetach:
-      submit_request(request, now, context_.statistics.command);
-      return host_reader_.add_request(request);
     case v1::Request::kSync:
       return syncs_->add_request(request);
     case v1::Request::kGetPlayerClock:
@@ -192,6 +190,8 @@ Refusal PlayerSession::admit_command(const v1::Request& request) {
     SUBSPACE_RETURN_IF_REFUSED(
         admit_to_shard(get_slot(request.send_chat().channel()), request_bytes));
   }
+  if (request.has_purchase() || request.has_split())
+    SUBSPACE_RETURN_IF_REFUSED(budgets_.admit_cpu_time(estimate_lookup_cost(2)));
   return stores_content(request) ? budgets_.admit_stored_bytes(request_bytes) : Refusal();
 }
 
@@ -267,6 +267,7 @@ void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now
                               : link_->submit(request, connection_.get_upload_wait());
   submitted_requests_.emplace(call, SubmittedRequest{request.request_id(), now, &histogram,
                                                      request.send_chat().channel().has_name()});
+  if (!refusal && needs_host_reading(request)) host_reader_.add_request(request);
 }
 
 size_t PlayerSession::get_unanswered_count() const {

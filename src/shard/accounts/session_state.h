@@ -11,6 +11,7 @@
 #include "shard/accounts/rate_limiter.h"
 #include "shard/records/command.h"
 #include "shard/records/record_map.h"
+#include "shard/requests/request_kinds.h"
 #include "shard/requests/update_window.h"
 
 namespace subspace {
@@ -31,7 +32,7 @@ struct Login {
 // An admitted request without an outcome yet.
 struct PendingRequest {
   bool is_in_flight() const { return awaited_answer_count > 0; }
-  bool awaits_host_reading() const { return command.request.has_detach() && !host_reading; }
+  bool awaits_host_reading() const { return needs_host_reading(command.request) && !host_reading; }
 
   // Names the request in mailbox messages.
   uint64_t correlation_id = 0;

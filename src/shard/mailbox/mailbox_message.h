@@ -26,7 +26,7 @@ struct VesselRequest {
   uint64_t correlation_id = 0;
   v1::Request request;
   FieldsSince<2> since_version_2;
-  // Detach only.
+  // Set if needs_host_reading().
   std::optional<HostReading> host_reading;
 };
 

@@ -63,7 +63,7 @@ inline VesselId get_changed_vessel(const v1::OperatorRequest& request) {
   // At most one of them is present.
   return VesselId(request.grant_goods().vessel_id() | request.take_goods().vessel_id() |
                   request.set_lead_limit().vessel_id() | request.rename_vessel().vessel_id() |
-                  request.remove_vessel().vessel_id());
+                  request.remove_vessel().vessel_id() | request.set_vendor_offers().vessel_id());
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #include "shard/operator/vessel_operations.h"
 
+#include "model/validation.h"
 #include "shard/vessels/goods.h"
 
 namespace subspace {
@@ -37,6 +38,7 @@ void VesselOperations::create_vessels(const v1::CreateVessels& request,
     EventDraft draft =
         EventDraft::create_vessel(vessels_.begin_write(actor), imported.vessel(),
                                   PlayerId(imported.owner_id()), v1::WRITE_KIND_LAUNCH);
+    if (context_.rules.supports_vendor_offers) draft.set_vendor_offers(imported.vendor_offers());
     anchor_lead_limit(draft, context_.rules);
     result.add_vessel_ids(append_new_vessel(std::move(draft)).value);
   }
@@ -52,6 +54,7 @@ VesselId VesselOperations::relaunch_vessel(const v1::VesselVersion& retained,
   draft.set_state(retained.state());
   draft.version.motion.epoch = draft.version.stamp - Milliseconds(retained.state_age_ms());
   draft.attributes.clear_host_id();
+  draft.attributes.clear_pose();
   draft.attributes.clear_occupied_ports();
   draft.attributes.clear_launcher_id();
   draft.attributes.clear_definition_hash();
@@ -92,6 +95,13 @@ Refusal VesselOperations::decide_change(const v1::OperatorRequest& request,
       draft = begin_event(vessel, v1::WRITE_KIND_RENAME);
       attributes.set_name(request.rename_vessel().name());
       return std::nullopt;
+    case v1::OperatorRequest::kSetVendorOffers:
+      draft = begin_event(vessel, v1::WRITE_KIND_SET_VENDOR_OFFERS);
+      draft.set_vendor_offers(request.set_vendor_offers().offers());
+      SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+          vessel.id, check_vendor_kind(attributes.kind(), attributes.vendor_offers())));
+      return attribute_refusal(vessel.id, check_offer_totals(context_.settings, attributes.offers(),
+                                                             attributes.vendor_offers()));
     case v1::OperatorRequest::kRemoveVessel:
       draft = begin_event(vessel, v1::WRITE_KIND_REMOVE);
       SUBSPACE_RETURN_IF_REFUSED(check_not_docked(vessel));

@@ -130,7 +130,7 @@ struct SetMedianCommand {
   ClusterTime sample_time;
 };
 
-// Completes a pending Detach. The request itself enters the log first, to keep its order.
+// Completes a pending request. The request itself enters the log first, to keep its order.
 struct HostReadingCommand {
   RequestKey key;
   HostReading reading;

@@ -73,8 +73,9 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   if (is_pair_write(request) && account.clock.is_warping(context_.now)) {
     return make_error(v1::WARPING, "a write to two vessels is not allowed during a warp");
   }
-  if (request.has_detach() && account.clock.is_warping(context_.now)) {
-    return make_error(v1::WARPING, "a detach is not allowed during a warp");
+  if (needs_host_reading(request) && account.clock.is_warping(context_.now)) {
+    return make_error(v1::WARPING, "a {} is not allowed during a warp",
+                      v1::Request::descriptor()->FindFieldByNumber(request.kind_case())->name());
   }
   if (const std::optional<UniverseTime> stamp = get_client_stamp(request)) {
     SUBSPACE_RETURN_IF_REFUSED(

@@ -34,6 +34,14 @@ NamedVessels get_named_vessels(const v1::Request& request) {
       return name_vessel(request.rename());
     case v1::Request::kDiscardCargo:
       return name_vessel(request.discard_cargo());
+    case v1::Request::kSplit:
+      return name_vessel(request.split());
+    case v1::Request::kSetDockedState:
+      return name_vessel(request.set_docked_state());
+    case v1::Request::kPurchase:
+      return name_vessel(request.purchase());
+    case v1::Request::kMerge:
+      return name_pair(request.merge());
     case v1::Request::kTakeControl:
       return {{VesselId(request.take_control().vessel_id())}};
     case v1::Request::kReleaseControl:

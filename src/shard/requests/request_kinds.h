@@ -27,20 +27,25 @@ NamedVessels get_named_vessels(const v1::Request& request);
 // Nothing for a request that the server stamps.
 std::optional<UniverseTime> get_client_stamp(const v1::Request& request);
 
-// Launches and all requests that name a vessel. They carry the actor's clock.
 // An update with legs, which unlike others is limited and logged as a command.
 inline bool has_plan_update(const v1::Request& request) {
   return request.update().flight_plan().legs_size() > 0;
 }
 
+// Launches and all requests that name a vessel. They carry the actor's clock.
 bool is_vessel_request(const v1::Request& request);
 
 inline bool is_pair_write(const v1::Request& request) {
-  return request.has_dock() || request.has_undock() || request.has_trade();
+  return request.has_dock() || request.has_undock() || request.has_trade() || request.has_merge();
+}
+
+// Whether the request waits in the actor's shard for a HostReading.
+inline bool needs_host_reading(const v1::Request& request) {
+  return request.has_detach() || request.has_split() || request.has_purchase();
 }
 
 inline bool creates_vessel(const v1::Request& request) {
-  return request.has_launch() || request.has_separate();
+  return request.has_launch() || request.has_separate() || request.has_split();
 }
 
 inline bool grants_control(const v1::Request& request) {

@@ -168,7 +168,7 @@ Refusal RequestScheduler::check_queued_request(const PendingRequest& pending,
   if (pending.awaits_host_reading() && !session.has_connection(pending.command.login_id)) {
     return make_error(v1::UNAVAILABLE,
                       "the connection ended before the host of visitor_id {} was read",
-                      pending.command.request.detach().visitor_id());
+                      get_named_vessels(pending.command.request).vessel.id);
   }
   // Sooner than the gateway's timeout, so that the client gets a definite outcome.
   const Milliseconds timeout(context_.settings.request_timeout_ms() / 2);

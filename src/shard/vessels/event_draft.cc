@@ -104,6 +104,20 @@ void EventDraft::set_offers(const google::protobuf::RepeatedPtrField<v1::Offer>&
   for (v1::Offer& offer : *attributes.mutable_offers()) offer.set_subspace_id(subspace.value);
 }
 
+void EventDraft::set_vendor_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
+  *attributes.mutable_vendor_offers() = offers;
+  for (v1::Offer& offer : *attributes.mutable_vendor_offers()) {
+    offer.DiscardUnknownFields();
+    offer.set_is_standing(true);
+    offer.clear_subspace_id();
+  }
+}
+
+void EventDraft::set_pose(const v1::Pose& pose) {
+  *attributes.mutable_pose() = pose;
+  attributes.mutable_pose()->DiscardUnknownFields();
+}
+
 void EventDraft::free_port(VesselId visitor) {
   auto& ports = *attributes.mutable_occupied_ports();
   const auto holds_visitor = [&](const v1::OccupiedPort& port) {
@@ -114,6 +128,7 @@ void EventDraft::free_port(VesselId visitor) {
 
 void EventDraft::leave_host(const SolarSystem& solar_system, const Motion& host_motion) {
   attributes.clear_host_id();
+  attributes.clear_pose();
   attributes.clear_flight_plan();
   version.motion = host_motion;
   if (host_motion.is_landed) {
@@ -124,6 +139,17 @@ void EventDraft::leave_host(const SolarSystem& solar_system, const Motion& host_
   const Location location = locate(solar_system, host_motion, version.stamp);
   const Motion motion = make_motion(location.body, version.stamp, location.state);
   if (!location.is_crashed && validate_motion(solar_system, motion).ok()) version.motion = motion;
+}
+
+void EventDraft::leave_host_with_legs(const SolarSystem& solar_system,
+                                      const FlightPath& host_path) {
+  const Motion& host_motion = host_path.get_motion(version.stamp);
+  leave_host(solar_system, host_motion);
+  const auto later_legs = host_path.legs.subspan(host_path.count_started_legs(version.stamp));
+  if (later_legs.empty()) return;
+  // A rounded state could crash before the first leg starts.
+  if (!host_motion.is_landed) version.motion = host_motion;
+  *attributes.mutable_flight_plan() = encode_legs(later_legs);
 }
 
 VersionPtr EventDraft::make_version() && {

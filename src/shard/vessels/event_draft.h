@@ -18,13 +18,17 @@ struct EventDraft {
                                   PlayerId owner, v1::WriteKind kind);
 
   void set_state(const v1::VesselState& state);
-  // `content` must outlive the draft.
   void set_flight_plan(const v1::FlightPlan& plan);
+  // `content` must outlive the draft.
   void set_definition(const std::string& content);
   void set_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers, SubspaceId subspace);
+  void set_vendor_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers);
+  void set_pose(const v1::Pose& pose);
   void free_port(VesselId visitor);
   // Continues from where a host with `host_motion` is at the draft's stamp.
   void leave_host(const SolarSystem& solar_system, const Motion& host_motion);
+  // The same, but it also follows the legs of `host_path` that start later.
+  void leave_host_with_legs(const SolarSystem& solar_system, const FlightPath& host_path);
 
   VersionPtr make_version() &&;
 

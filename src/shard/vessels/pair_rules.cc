@@ -2,54 +2,26 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 
-#include "orbit/frames.h"
+#include "common/check.h"
 #include "shard/requests/request_kinds.h"
+#include "shard/vessels/module_rules.h"
+#include "shard/vessels/position_rules.h"
 #include "shard/vessels/trade_rules.h"
 
 namespace subspace {
 namespace {
-
-struct RangeLimit {
-  const char* name;
-  double distance_m;
-  double speed_m_s = std::numeric_limits<double>::infinity();
-};
-
-Refusal check_range(const WriteContext& write, const Version& visitor, const Version& host,
-                    const RangeLimit& limit) {
-  const Location first =
-      locate(write.solar_system, visitor.get_path().get_motion(write.stamp), write.stamp);
-  const Location second =
-      locate(write.solar_system, host.get_path().get_motion(write.stamp), write.stamp);
-  if (first.is_crashed || second.is_crashed) {
-    return refuse_vessel(first.is_crashed ? visitor.vessel : host.vessel, v1::OUT_OF_RANGE,
-                         "the vessel has crashed by time {}", write.stamp);
-  }
-  const StateVector state = convert_to_frame(write.solar_system, first, second.body, write.stamp);
-  const double distance = norm(state.position - second.state.position);
-  if (distance > limit.distance_m) {
-    return make_error(v1::OUT_OF_RANGE, "distance {:.1f} m exceeds {} {}", distance, limit.name,
-                      limit.distance_m);
-  }
-  const double speed = norm(state.velocity - second.state.velocity);
-  if (speed > limit.speed_m_s) {
-    return make_error(v1::OUT_OF_RANGE, "relative speed {:.2f} m/s exceeds dock_speed_m_s {}",
-                      speed, limit.speed_m_s);
-  }
-  return std::nullopt;
-}
 
 // Keeps occupied_ports sorted by port.
 Refusal occupy_port(const v1::Dock& request, v1::VesselAttributes& host) {
   auto& ports = *host.mutable_occupied_ports();
   uint32_t port = request.port();
   int index = 0;
-  for (; index < ports.size() && ports[index].port() <= port; ++index) {
-    if (ports[index].port() != port) continue;
+  for (;; ++port) {
+    while (index < ports.size() && ports[index].port() < port) ++index;
+    const bool has_visitor = index < ports.size() && ports[index].port() == port;
+    if (!has_visitor && std::ranges::count(host.modules(), port, &v1::Module::port) == 0) break;
     if (request.has_port()) return make_error(v1::PORT_OCCUPIED, "port {} is occupied", port);
-    ++port;
   }
   if (port >= host.port_count()) {
     return request.has_port()
@@ -72,13 +44,18 @@ Refusal decide_dock(const WriteContext& write, const v1::Dock& request,
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(host));
   const RangeLimit limit{"dock_distance_m", static_cast<double>(write.settings.dock_distance_m()),
                          static_cast<double>(write.settings.dock_speed_m_s())};
-  SUBSPACE_RETURN_IF_REFUSED(check_range(write, *visitor.head, *host.head, limit));
+  SUBSPACE_RETURN_IF_REFUSED(check_range(write, get_vessel_motion(*visitor.head, write.stamp),
+                                         get_vessel_motion(*host.head, write.stamp), limit));
   decision.visitor.attributes.set_host_id(host.id.value);
+  if (write.rules.supports_modules && request.has_pose()) decision.visitor.set_pose(request.pose());
   return attribute_refusal(host.id, occupy_port(request, decision.host.attributes));
 }
 
 void decide_undock(const WriteContext& write, const Version& host, PairDecision& decision) {
   decision.host.free_port(decision.visitor.version.vessel);
+  // An operator's stamp may precede legs that players have already seen the visitor follow.
+  if (write.actor.is_operator() && write.rules.keeps_legs_in_operator_undocks)
+    return decision.visitor.leave_host_with_legs(write.solar_system, host.get_path());
   decision.visitor.leave_host(write.solar_system, host.get_path().get_motion(write.stamp));
 }
 
@@ -106,8 +83,9 @@ Refusal check_trade_range(const WriteContext& write, const DecisionRequest& mess
   // A shard decides from heads alone, and one in the actor's future must not affect the outcome.
   SUBSPACE_RETURN_IF_REFUSED(check_paradox(write, *first));
   SUBSPACE_RETURN_IF_REFUSED(check_paradox(write, *second));
-  return check_range(write, *first->head, *second->head,
-                     {"trade_distance_m", static_cast<double>(write.settings.trade_distance_m())});
+  return check_range(write, get_vessel_motion(*first->head, write.stamp),
+                     get_vessel_motion(*second->head, write.stamp),
+                     get_trade_range(write.settings));
 }
 
 Refusal check_host_permission(const Actor& actor, const v1::Request& request,
@@ -115,6 +93,7 @@ Refusal check_host_permission(const Actor& actor, const v1::Request& request,
   const VesselId host = decision.host.version.vessel;
   const v1::VesselAttributes& attributes = decision.host.attributes;
   if (request.has_dock()) return check_right(actor, host, attributes, Right::kDocking);
+  if (request.has_merge()) return check_right(actor, host, attributes, Right::kMerging);
   if (request.has_trade()) return check_offer_permission(actor, request.trade(), attributes);
   if (has_right(actor, decision.visitor.attributes, Right::kPiloting)) return std::nullopt;
   return check_right(actor, host, attributes, Right::kOwnership);
@@ -126,7 +105,10 @@ Refusal check_visitor(const WriteContext& write, const VesselSnapshot& visitor,
                       const v1::Request& request) {
   const NamedVessels named = get_named_vessels(request);
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, visitor, named.vessel.expected_sequence));
-  if (!request.has_undock()) {
+  if (request.has_merge()) {
+    SUBSPACE_RETURN_IF_REFUSED(check_right(write.actor, visitor.id,
+                                           visitor.head->attributes->decode(), Right::kOwnership));
+  } else if (!request.has_undock()) {
     const Right paying = write.rules.requires_paying_right ? Right::kPaying : Right::kTrading;
     return check_right(write.actor, visitor.id, visitor.head->attributes->decode(),
                        request.has_dock() ? Right::kPiloting : paying);
@@ -162,6 +144,7 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
 
   const v1::WriteKind kind = request.has_dock()     ? v1::WRITE_KIND_DOCK
                              : request.has_undock() ? v1::WRITE_KIND_UNDOCK
+                             : request.has_merge()  ? v1::WRITE_KIND_MERGE
                                                     : v1::WRITE_KIND_TRADE;
   decision = {EventDraft::follow_head(write, visitor, kind),
               EventDraft::follow_head(write, host, kind)};
@@ -173,6 +156,8 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
   }
 
   if (request.has_dock()) return decide_dock(write, request.dock(), visitor, host, decision);
+  if (request.has_merge())
+    return decide_merge(write, request.merge(), decision.visitor, decision.host);
   if (request.has_undock()) {
     decide_undock(write, *host.head, decision);
     return std::nullopt;

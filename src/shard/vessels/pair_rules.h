@@ -3,7 +3,7 @@
 #include "shard/mailbox/mailbox_message.h"
 #include "shard/vessels/event_draft.h"
 
-// Decides Dock, Undock and Trade, in pure functions.
+// Decides Dock, Undock, Trade and Merge, in pure functions.
 
 namespace subspace {
 

@@ -145,7 +145,14 @@ std::vector<VesselRequest> PairWrites::resolve_write(Decision decision) {
   std::optional<LockTable::Lock> lock = locks_.unlock_vessel(decision.visitor);
   if (!lock) return {};
   if (lock->mode == LockMode::kExclusive) {
-    if (decision.visitor_version != nullptr) vessels_.append_version(decision.visitor_version);
+    if (const VersionPtr& version = decision.visitor_version) {
+      if (version->is_removal()) {
+        controls_.release_control(version->vessel);
+        mailboxes_.send_refund(
+            {PlayerId(version->attributes->decode().launcher_id()), version->stamp});
+      }
+      vessels_.append_version(version);
+    }
     mailboxes_.send_answer(lock->address, std::move(decision.reply));
   }
   return std::move(lock->queued_requests);

@@ -11,9 +11,13 @@ namespace subspace {
 // same when both vessels are on one shard; they then run within one command.
 class PairWrites {
  public:
-  PairWrites(const ShardContext& context, VesselTable& vessels, LockTable& locks,
-             Mailboxes& mailboxes)
-      : context_(context), vessels_(vessels), locks_(locks), mailboxes_(mailboxes) {}
+  PairWrites(const ShardContext& context, VesselTable& vessels, Controls& controls,
+             LockTable& locks, Mailboxes& mailboxes)
+      : context_(context),
+        vessels_(vessels),
+        controls_(controls),
+        locks_(locks),
+        mailboxes_(mailboxes) {}
 
   // The visitor is not locked.
   void prepare_write(VesselRequest message);
@@ -31,6 +35,7 @@ class PairWrites {
 
   const ShardContext& context_;
   VesselTable& vessels_;
+  Controls& controls_;
   LockTable& locks_;
   Mailboxes& mailboxes_;
 };

@@ -79,6 +79,8 @@ bool has_right(const Actor& actor, const v1::VesselAttributes& attributes, Right
       return is_granted(actor, attributes.access().docking());
     case Right::kTrading:
       return is_granted(actor, attributes.access().trading());
+    case Right::kMerging:
+      return is_granted(actor, attributes.access().merging());
     // The other vessel's owner sets the terms and may be the actor, so whoever pays with a cargo
     // can take it. A grant that only opens the vessel's own offers must not allow that.
     case Right::kPaying:
@@ -99,7 +101,7 @@ Refusal check_right(const Actor& actor, VesselId vessel, const v1::VesselAttribu
                          "group_ids of the trading grant, to pay with the cargo",
                          actor.player);
   }
-  constexpr std::array kNames = {"ownership", "piloting", "docking", "trading"};
+  constexpr std::array kNames = {"ownership", "piloting", "docking", "trading", "merging"};
   return refuse_vessel(vessel, v1::PERMISSION_DENIED, "player_id {} lacks the {} right",
                        actor.player, kNames[static_cast<size_t>(right)]);
 }

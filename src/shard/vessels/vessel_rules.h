@@ -82,7 +82,7 @@ struct WriteContext {
   const Rules& rules;
 };
 
-enum class Right { kOwnership, kPiloting, kDocking, kTrading, kPaying };
+enum class Right { kOwnership, kPiloting, kDocking, kTrading, kMerging, kPaying };
 
 // Sets `vessel` as the cause of `refusal`, if there is one.
 Refusal attribute_refusal(VesselId vessel, Refusal refusal);

@@ -6,6 +6,8 @@
 #include "shard/requests/replies.h"
 #include "shard/requests/request_kinds.h"
 #include "shard/vessels/authority_rules.h"
+#include "shard/vessels/module_rules.h"
+#include "shard/vessels/vendor_rules.h"
 #include "shard/vessels/write_rules.h"
 
 namespace subspace {
@@ -50,7 +52,7 @@ void VesselService::accept_request(VesselRequest message) {
     apply_detach(message);
   } else {
     v1::Reply reply;
-    if (Refusal refusal = apply_request(message.actor, message.request, reply)) {
+    if (Refusal refusal = apply_request(message, reply)) {
       if (const std::optional<PlayerId> owner = find_owner_to_read(message.actor, *refusal)) {
         SUBSPACE_COUNT_PATH("write_awaited_owner_clock");
         locks_.lock_ordering(vessel, std::move(message));
@@ -89,8 +91,9 @@ void VesselService::accept_owner_clock(OwnerClockAnswer answer) {
   }
 }
 
-Refusal VesselService::apply_request(const Actor& actor, const v1::Request& request,
-                                     v1::Reply& reply) {
+Refusal VesselService::apply_request(const VesselRequest& message, v1::Reply& reply) {
+  const Actor& actor = message.actor;
+  const v1::Request& request = message.request;
   if (request.has_launch()) {
     reply = apply_launch(actor, request.launch());
     return std::nullopt;
@@ -119,7 +122,7 @@ Refusal VesselService::apply_request(const Actor& actor, const v1::Request& requ
     controls_.release_control(vessel.id);
     return std::nullopt;
   }
-  return apply_event(write, vessel, request, reply);
+  return apply_event(write, vessel, message, reply);
 }
 
 void VesselService::apply_detach(const VesselRequest& message) {
@@ -154,9 +157,18 @@ v1::Reply VesselService::apply_launch(const Actor& actor, const v1::Launch& laun
 }
 
 Refusal VesselService::apply_event(const WriteContext& write, const VesselSnapshot& vessel,
-                                   const v1::Request& request, v1::Reply& reply) {
+                                   const VesselRequest& message, v1::Reply& reply) {
+  const v1::Request& request = message.request;
+  const HostReading reading = message.host_reading.value_or(HostReading());
   EventDecision decision;
-  SUBSPACE_RETURN_IF_REFUSED(decide_event(write, vessel, request, decision));
+  if (request.has_purchase()) {
+    SUBSPACE_RETURN_IF_REFUSED(
+        decide_purchase(write, vessel, request.purchase(), reading, decision.draft));
+  } else if (request.has_split()) {
+    SUBSPACE_RETURN_IF_REFUSED(decide_split(write, vessel, request.split(), reading, decision));
+  } else {
+    SUBSPACE_RETURN_IF_REFUSED(decide_event(write, vessel, request, decision));
+  }
   if (decision.ends_control) controls_.release_control(vessel.id);
   if (request.has_remove()) {
     mailboxes_.send_refund({PlayerId(decision.draft.attributes.launcher_id()), write.stamp});
@@ -164,7 +176,8 @@ Refusal VesselService::apply_event(const WriteContext& write, const VesselSnapsh
   if (decision.part) {
     decision.part->version.vessel = vessels_.allocate_vessel_id(get_slot(vessel.id));
     pair_drafts(decision.draft, *decision.part);
-    controls_.grant_control(decision.part->version.vessel, write.actor);
+    if (request.has_separate() || decision.part->attributes.owner_id() == write.actor.player.value)
+      controls_.grant_control(decision.part->version.vessel, write.actor);
   }
   VersionPtr version = vessels_.append_draft(std::move(decision.draft));
   if (decision.part) version = vessels_.append_draft(*std::move(decision.part));

@@ -38,11 +38,11 @@ class VesselService {
   void accept_logout(const PilotLogout& message);
 
  private:
-  Refusal apply_request(const Actor& actor, const v1::Request& request, v1::Reply& reply);
+  Refusal apply_request(const VesselRequest& message, v1::Reply& reply);
   void apply_detach(const VesselRequest& message);
   v1::Reply apply_launch(const Actor& actor, const v1::Launch& launch);
   Refusal apply_event(const WriteContext& write, const VesselSnapshot& vessel,
-                      const v1::Request& request, v1::Reply& reply);
+                      const VesselRequest& message, v1::Reply& reply);
   void send_confirmation(const ReplyAddress& address);
 
   const ShardContext& context_;

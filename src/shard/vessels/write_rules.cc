@@ -6,6 +6,8 @@
 #include "shard/vessels/authority_rules.h"
 #include "shard/vessels/goods.h"
 #include "shard/vessels/hidden_cargo.h"
+#include "shard/vessels/module_rules.h"
+#include "shard/vessels/position_rules.h"
 
 namespace subspace {
 namespace {
@@ -26,16 +28,24 @@ v1::WriteKind get_write_kind(const v1::Request& request) {
       return v1::WRITE_KIND_RENAME;
     case v1::Request::kDiscardCargo:
       return v1::WRITE_KIND_DISCARD_CARGO;
+    case v1::Request::kSetDockedState:
+      return v1::WRITE_KIND_SET_DOCKED_STATE;
     default:
       return v1::WRITE_KIND_SET_ACCESS;
   }
 }
 
-Refusal check_permission(const Actor& actor, const VesselSnapshot& vessel,
+Refusal check_permission(const WriteContext& write, const VesselSnapshot& vessel,
                          const v1::VesselAttributes& attributes, const v1::Request& request) {
+  const Actor& actor = write.actor;
+  if (request.has_change_definition() && write.rules.supports_modules &&
+      has_right(actor, attributes, Right::kMerging)) {
+    return std::nullopt;
+  }
   if (request.has_separate()) return check_is_pilot(actor, vessel);
   return check_right(actor, vessel.id, attributes,
-                     request.has_change_definition() || request.has_discard_cargo()
+                     request.has_change_definition() || request.has_discard_cargo() ||
+                             request.has_set_docked_state()
                          ? Right::kPiloting
                          : Right::kOwnership);
 }
@@ -67,6 +77,7 @@ Refusal decide_separation(const WriteContext& write, const VesselSnapshot& vesse
 Refusal decide_removal(const VesselSnapshot& vessel, EventDecision& decision) {
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(vessel));
   SUBSPACE_RETURN_IF_REFUSED(check_no_visitors(vessel.id, decision.draft.attributes));
+  SUBSPACE_RETURN_IF_REFUSED(check_no_foreign_modules(vessel.id, decision.draft.attributes));
   decision.ends_control = true;
   return std::nullopt;
 }
@@ -74,11 +85,15 @@ Refusal decide_removal(const VesselSnapshot& vessel, EventDecision& decision) {
 Refusal decide_offers(const WriteContext& write, const v1::SetOffers& request, EventDraft& draft) {
   SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
       draft.version.vessel, check_offers_for_kind(draft.attributes.kind(), request.offers())));
+  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+      draft.version.vessel,
+      check_offer_totals(write.settings, request.offers(), draft.attributes.vendor_offers())));
   draft.set_offers(request.offers(), write.get_actor_subspace());
   return std::nullopt;
 }
 
 void decide_transfer(const VesselSnapshot& vessel, PlayerId new_owner, EventDecision& decision) {
+  transfer_modules(decision.draft.attributes, new_owner);
   decision.draft.attributes.set_owner_id(new_owner.value);
   decision.draft.attributes.clear_offers();
   decision.ends_control = vessel.pilot != new_owner;
@@ -129,7 +144,7 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
       check_history(write, vessel, get_named_vessels(request).vessel.expected_sequence));
   EventDraft& draft = decision.draft;
   draft = EventDraft::follow_head(write, vessel, get_write_kind(request));
-  SUBSPACE_RETURN_IF_REFUSED(check_permission(write.actor, vessel, draft.attributes, request));
+  SUBSPACE_RETURN_IF_REFUSED(check_permission(write, vessel, draft.attributes, request));
   SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, vessel, draft.attributes));
   switch (request.kind_case()) {
     case v1::Request::kSeparate:
@@ -144,6 +159,8 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
     case v1::Request::kTransferOwnership:
       decide_transfer(vessel, PlayerId(request.transfer_ownership().new_owner_id()), decision);
       return std::nullopt;
+    case v1::Request::kSetDockedState:
+      return decide_docked_state(request.set_docked_state(), draft);
     case v1::Request::kRename:
       draft.attributes.set_name(request.rename().name());
       return std::nullopt;
@@ -167,17 +184,7 @@ Refusal decide_detach(const WriteContext& write, const VesselSnapshot& visitor,
     return refuse_vessel(visitor.id, v1::NOT_DOCKED, "not docked to any host");
   SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, attributes));
   WriteContext detach = write;
-  if (write.rules.stamps_detach_at_host_read) detach.stamp = reading.time.value_or(kEndOfTime);
-  if (reading.host != host || reading.subspace != write.get_actor_subspace() ||
-      detach.stamp > write.stamp) {
-    return refuse_vessel(visitor.id, v1::UNAVAILABLE, "host_id {} could not be read at time {}",
-                         host, write.stamp);
-  }
-  if (detach.stamp < visitor.head->stamp) {
-    return refuse_vessel(visitor.id, v1::UNAVAILABLE,
-                         "a write with stamp {} followed the read of host_id {} at time {}",
-                         visitor.head->stamp, host, detach.stamp);
-  }
+  SUBSPACE_RETURN_IF_REFUSED(stamp_at_reading(detach, visitor, reading, "host_id", host));
   draft = EventDraft::follow_head(detach, visitor, v1::WRITE_KIND_DETACH);
   draft.leave_host(write.solar_system, reading.motion);
   return std::nullopt;

@@ -12,7 +12,7 @@ namespace subspace {
 
 struct EventDecision {
   EventDraft draft;
-  // Separate only.
+  // Separate and Split only.
   std::optional<EventDraft> part;
   bool ends_control = false;
 };
@@ -20,7 +20,7 @@ struct EventDecision {
 Refusal check_update(const WriteContext& write, const VesselSnapshot& vessel,
                      const VesselUpdate& update);
 
-// Separate, and every write to one existing vessel other than Update and Detach.
+// Separate, and every write to one existing vessel other than Update and those with a HostReading.
 Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
                      const v1::Request& request, EventDecision& decision);
 

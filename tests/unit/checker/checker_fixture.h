@@ -24,8 +24,9 @@ struct TestVersion {
   std::string to_text(const std::string& field = "versions") const {
     return fmt::format(
         "{} {{ vessel_id: {} sequence: {} stamp: {} {} {} attributes {{ owner_id: 1 "
-        "port_count: 1 cargo {{ good_id: 1 quantity: {} }} {} }} }}",
-        field, vessel_id, sequence, stamp, make_state(offset_m), event, quantity, attributes);
+        "port_count: {} cargo {{ good_id: 1 quantity: {} }} {} }} }}",
+        field, vessel_id, sequence, stamp, make_state(offset_m), event, port_count, quantity,
+        attributes);
   }
 
   uint64_t vessel_id = 0;
@@ -35,6 +36,7 @@ struct TestVersion {
   std::string event;
   std::string attributes;
   int quantity = 10;
+  int port_count = 1;
 };
 
 inline TestVersion make_paired_version(uint64_t vessel_id, uint64_t partner_id,

@@ -37,5 +37,35 @@ TEST_P(CheckerTest, LandingFollowsTheLegInEffect) {
   expect_violations({"complete-view"}, {get_launch(), make_plan_update(plan), neighbour});
 }
 
+// The neighbour is in range before and after its leg starts, which is within the frame's lag.
+TEST_P(CheckerTest, ViewKeepsAVesselWhileItsLegStarts) {
+  options.checks_lag = true;
+  const TestVersion launch = launch_vessel(8, 100);
+  const std::string plan = make_plan(3500, is_faulty() ? 200 : 100'000);
+  call(1, make_update(8, 1500, 0, plan), "write { sequence: 2 }");
+  TestVersion planned = make_plan_update(plan);
+  planned.vessel_id = 8;
+  log_in(2, 2000);
+  receive_landing(2, {get_launch(), planned});
+  advance_real_time(2s);
+  receive(2, "universe_time: 4000 view { left_vessel_ids: 8 }");
+  expect_violations({"complete-view"}, {get_launch(), launch, planned});
+}
+
+// The neighbour has been on a leg far away for longer than the lag, or not yet.
+TEST_P(CheckerTest, ViewDropsAVesselAfterItsLegHasStarted) {
+  options.checks_lag = true;
+  const TestVersion launch = launch_vessel(8, 100);
+  const std::string plan = make_plan(is_faulty() ? 2500 : 3500, 100'000);
+  call(1, make_update(8, 1500, 0, plan), "write { sequence: 2 }");
+  TestVersion planned = make_plan_update(plan);
+  planned.vessel_id = 8;
+  log_in(2, 2000);
+  receive_landing(2, {get_launch(), planned});
+  advance_real_time(2s);
+  receive(2, "universe_time: 4000");
+  expect_violations({"complete-view"}, {get_launch(), launch, planned});
+}
+
 }  // namespace
 }  // namespace subspace::checker

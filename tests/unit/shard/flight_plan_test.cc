@@ -53,6 +53,21 @@ TEST_F(FlightPlanTest, DockAndUndockUseTheLegInEffect) {
   EXPECT_TRUE(find_head(host)->has_legs());
 }
 
+TEST_F(FlightPlanTest, OperatorsUndockLeavesTheVisitorOnTheHostsLaterLegs) {
+  const VesselId host = launch(pilot_, "port_count: 1 " + make_plan(1s));
+  const VesselId visitor = launch(pilot_);
+  ASSERT_EQ(run_text(pilot_, "dock < visitor_id: {} host_id: {} >", visitor, host), kAccepted);
+  advance_time(2s);
+  const auto undock = parse_text<v1::OperatorRequest>(
+      "undock_vessel < visitor_id: {} host_id: {} >", visitor, host);
+  apply(find_shard(PlayerId()), OperatorCommand{7, 1, now_, undock});
+  deliver_all();
+  const VersionPtr head = find_head(visitor);
+  EXPECT_FALSE(head->attributes->is_docked());
+  EXPECT_EQ(head->get_path().get_motion(head->stamp).body, kEarth);
+  EXPECT_EQ(head->get_path().get_motion(get_time(pilot_)).body, kMoon);
+}
+
 TEST_F(FlightPlanTest, SeparationReplacesThePlansOfBothVessels) {
   const VesselId parent = launch(pilot_, make_plan(1h));
   const v1::Reply& reply =

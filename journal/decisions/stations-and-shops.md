@@ -1,0 +1,45 @@
+# Stations of modules, and shops
+
+## Problem
+
+Docking to a docked module, docking a ship with a passenger and leaving a docked vessel all got `DOCKED`. And one trade a day ahead made a
+station a `PARADOX` for every earlier buyer: 74,000 refusals in `combined`.
+
+## Modules
+
+1. **Nested docking.** Every module stays a vessel, with its own cargo and definition. But a position becomes a chain of reads, in views, listings,
+   trades, detaches, four SDKs and the checker, and released clients would find no position for a visitor of a visitor. 30 modules would also take 30 of a view's 256 entries. Rejected by reading.
+2. **Visitors that lend their ports to the host.** No new kind of removal, but a ship with a passenger still cannot dock. Rejected.
+3. **Merging** (chosen). The visitor's half is an ordinary `WRITE_KIND_REMOVE` with a partner and a pair time. So history, feeds, views, the event stream's
+   ledger and released clients needed no change at all.
+
+The modules are a list in the host's attributes. Ports are numbered without gaps, so that `port_count` keeps its meaning and a merge after many splits does not exhaust
+`max_port_count`; the price is that a split renumbers. A pose is relative to the module that has the port, so the server never composes rotations, which
+all replicas would have to round alike.
+
+A module has no payload, cargo or definition of its own. A version must stay below 29 KB for the largest view to fit a frame, and had 15 KB at the default limits; 48 modules with
+names add 10 KB. That is why the default is 48 and not 64. Settings that an earlier release accepted must still open, so the frame check counts modules only once `max_modules_per_vessel` is set.
+With raised view or vessel limits and that setting unset, a view of hundreds of maximal stations could therefore exceed a frame.
+
+`Separate` was the obvious request for the inverse. But it needs the pilot, and carries two states that the client chooses. A module's owner is not the station's pilot, and
+a docked parent has no state to write or to check a part against. So `Split` is a request of its own, and the server positions the part.
+
+## Shops
+
+1. **Offers outside history,** like settings. A price change would then reach every time at once. But the station's position is still needed at the buyer's time, and views would
+   need a second channel for the offers. Rejected.
+2. **A read through the mailbox.** A shard decides from heads alone, and the station's head may be in the buyer's future. Not possible.
+3. **`HostReading`** (chosen). The gateway reads the buyer, its host, the station and the station's host, the last three at one time, and puts the result into the log.
+   The purchase has that time as its stamp, so no value is read at one time and used at another.
+
+The limit of this design: a change of the offers has the stamp of the station's head, and docks still move that head. Players behind it keep the old prices.
+
+It is a `Purchase` and not a flag of `Trade`, because a released client would otherwise see offers that it cannot accept, and the scheduler treats the two differently.
+The event names the station's version that was read, which gives the checker an exact witness.
+
+## Checks
+
+The checker compares the ports before and after as sets of (occupant, contributing module, index), which share no logic with the server's renumbering.
+
+Flight plans had made the checker skip any vessel with a leg that started within a frame's lag. It now takes each leg in effect within the lag as one possible location, as it does
+for writes in flight.
