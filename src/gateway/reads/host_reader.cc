@@ -81,7 +81,7 @@ void HostReader::finish_read(VesselRead read, UniverseTime time, const v1::Reply
 
 void HostReader::add_read(VesselRead read) {
   if (link_.has_earlier_write(read.request_id, read.vessel)) {
-    waiting_reads_.push_back(std::move(read));
+    waiting_reads_.emplace(std::pair(read.vessel, read.request_id), std::move(read));
     if (!poll_timer_.is_running()) poll_timer_.start(kPollInterval);
     return;
   }
@@ -113,11 +113,13 @@ void HostReader::start_reads(ShardId shard) {
   if (queue.running_count == 0) queues_.erase(shard);
 }
 
+// It takes the vessels in turn. While the first read of a vessel waits, so do the others.
 void HostReader::poll_waiting_reads() {
   for (size_t count = std::min(waiting_reads_.size(), kMaxChecksPerPoll); count > 0; --count) {
-    VesselRead read = std::move(waiting_reads_.front());
-    waiting_reads_.pop_front();
-    add_read(std::move(read));
+    auto next = waiting_reads_.upper_bound({last_polled_vessel_, UINT64_MAX});
+    if (next == waiting_reads_.end()) next = waiting_reads_.begin();
+    last_polled_vessel_ = next->second.vessel;
+    add_read(std::move(waiting_reads_.extract(next).mapped()));
   }
   if (!waiting_reads_.empty()) poll_timer_.start(kPollInterval);
 }

@@ -48,8 +48,9 @@ class HostReader {
   const PlayerLink& link_;
   size_t unanswered_count_ = 0;
   std::map<ShardId, ShardQueue> queues_;
-  // For the reply to an earlier write to their vessel.
-  std::list<VesselRead> waiting_reads_;
+  // For the reply to an earlier write to their vessel, by vessel and request id.
+  std::multimap<std::pair<VesselId, uint64_t>, VesselRead> waiting_reads_;
+  VesselId last_polled_vessel_;
   Timer poll_timer_;
   TaskScope tasks_;
 };
