@@ -43,3 +43,28 @@ The checker compares the ports before and after as sets of (occupant, contributi
 
 Flight plans had made the checker skip any vessel with a leg that started within a frame's lag. It now takes each leg in effect within the lag as one possible location, as it does
 for writes in flight.
+
+## A wrong guess
+
+The gateway polled the reads that wait for an earlier write in turn, four every 5 ms. That was enough for detaches, of which a vessel has one. Pipelined purchases
+for one vessel wait for each other, so most polls went to reads that could not start. Now only the first read of each vessel is polled.
+
+| pipelined purchases | before | after |
+|---|---|---|
+| 20 | 0.22 s | 0.13 s |
+| 100 | 4.9 s | 0.74 s |
+| 200 | 170 `UNAVAILABLE` after 5 s | 1.5 s |
+
+## Results
+
+Single runs at low priority on a saturated 32-core machine, so the latencies are upper bounds.
+
+| run | result |
+|---|---|
+| `vendor` | 46,991 purchases from 500 subspaces, 46,979 of them behind a dock; no refusal and no violation. 1.03 cores for three nodes. `command` p50 15 ms, p99 229 ms, which misses its 100 ms. |
+| `test_stations.py`, 500 subspaces a day apart | After one trade in the latest, all 499 other trades get `PARADOX`, and all 2,000 purchases succeed. |
+| `game_rules --scale 0.01`, ten faults | No violation; 108 merges, 91 splits and 1,959 purchases checked. |
+| Simulator, seeds 1 to 160 | 159 pass, with 266 merges, 202 splits and 769 purchases checked. |
+| Seed 111 | Fails liveness: a landing took 1.06 s. With `max_view_size` 3 its scene's member limit doubled from 6 to 48, in four queries one after another. No new request is involved, but a split adds a vessel at the same position. |
+| Planted bugs `merge_doubles_cargo` and `purchase_reads_the_future`, together | `conservation` in 10 and `no-future` in 3 of 20 seeds. |
+| `ViewKeepsAVesselWhileItsLegStarts` | The previous checker accepts its faulty history; this one reports it. |
