@@ -21,12 +21,15 @@ int32_t get_shell_number(const RadialRange& range, const Body& body) {
 
 }  // namespace
 
-ActiveTable::ActiveTable(const SolarSystem& system)
-    : system_(system), partitions_(2 * system.get_bodies().size()) {}
+ActiveTable::ActiveTable(const SolarSystem& system, size_t vessel_limit)
+    : system_(system),
+      partitions_(2 * system.get_bodies().size()),
+      replaced_vessels_(std::make_shared<VesselSequence>(vessel_limit)) {}
 
 void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes, uint8_t kind_mask) {
-  auto& rows = rows_by_vessel_[vessel];
-  if (rows.empty()) replaced_vessels_.insert(vessel);
+  const auto [entry, is_new] = rows_by_vessel_.try_emplace(vessel);
+  if (is_new) replaced_vessels_->append_vessel(vessel);
+  auto& rows = entry->second;
   for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.address);
   rows.clear();
   for (const Tube& tube : tubes) {
@@ -36,16 +39,6 @@ void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes, u
     const int32_t shell_number = get_shell_number(range, system_.get_body(tube.reference.body));
     rows.push_back({index, partitions_[index].insert_row(shell_number, range, key,
                                                          {vessel, tube, kind_mask})});
-  }
-}
-
-void ActiveTable::erase_range(VesselRange range) {
-  for (auto& [vessel, rows] : rows_by_vessel_) {
-    if (!range.contains(vessel)) continue;
-    // Otherwise this table would hide the entries of a segment that is loaded for the range.
-    replaced_vessels_.erase(vessel);
-    for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.address);
-    rows.clear();
   }
 }
 

@@ -6,22 +6,23 @@
 #include "common/prefetch.h"
 #include "index/entry_source.h"
 #include "index/shell_table.h"
+#include "index/vessel_sequence.h"
 
 namespace subspace {
 
 // The mutable part of the head index.
 class ActiveTable final : public EntrySource {
  public:
-  explicit ActiveTable(const SolarSystem& system);
+  // It takes at most `vessel_limit` vessels.
+  ActiveTable(const SolarSystem& system, size_t vessel_limit);
 
   void prefetch_vessel(VesselId vessel) const {
     const auto rows = rows_by_vessel_.find(vessel);
     if (rows != rows_by_vessel_.end()) prefetch_object(rows->second.data());
   }
   void replace_vessel(VesselId vessel, std::span<const Tube> tubes, uint8_t kind_mask);
-  void erase_range(VesselRange range);
   // Includes the vessels that have no tube left.
-  const HashSet<VesselId>& get_replaced_vessels() const { return replaced_vessels_; }
+  const std::shared_ptr<VesselSequence>& get_replaced_vessels() const { return replaced_vessels_; }
 
   size_t get_entry_count() const override;
   void append_all_entries(EntryPointers& output) const override;
@@ -38,7 +39,7 @@ class ActiveTable final : public EntrySource {
   // Two for each body: in flight and landed.
   std::vector<ShellTable<KeyColumn, IndexEntry>> partitions_;
   HashMap<VesselId, boost::container::small_vector<RowAddress, 2>> rows_by_vessel_;
-  HashSet<VesselId> replaced_vessels_;
+  std::shared_ptr<VesselSequence> replaced_vessels_;
 };
 
 }  // namespace subspace

@@ -16,12 +16,16 @@ class IndexQuery;
 class IndexSearch;
 class LevelStack;
 class Segment;
+class VesselSequence;
 
 // The segments of a HeadIndex at one moment. Any thread may search them.
 struct HeadSegments {
+  void finish_search(IndexSearch& search, absl::FunctionRef<bool(VesselId)> is_selected) const;
+
   std::shared_ptr<const std::vector<Level>> levels;
-  // Only the vessels that the flat table had replaced.
-  Level newest;
+  // The flat table had replaced the first `replaced_count` of these.
+  std::shared_ptr<const VesselSequence> replaced_vessels;
+  uint32_t replaced_count = 0;
 };
 
 // The current tubes of every vessel on a node, in memory. Recently replaced vessels are in a flat
@@ -49,13 +53,14 @@ class HeadIndex {
 
   // The entries for which find_first_contact(query, entry) holds, in no particular order.
   std::vector<IndexMatch> find_matches(const Tube& query) const;
-  // Leaves out the vessels for which `is_selected` returns false.
-  void run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const;
-  // Searches the flat table only, and returns the rest.
+  // Searches the flat table only, and returns the rest. Both steps leave out the vessels for which
+  // `is_selected` returns false.
   HeadSegments start_search(IndexSearch& search,
                             absl::FunctionRef<bool(VesselId)> is_selected) const;
 
  private:
+  void seal_active_table();
+
   const SolarSystem& system_;
   size_t active_vessel_limit_;
   std::shared_ptr<ActiveTable> active_;

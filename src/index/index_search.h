@@ -14,10 +14,8 @@ class IndexSearch {
   virtual void search_source(const CandidateSource& source,
                              absl::FunctionRef<bool(const IndexEntry&)> is_eligible) = 0;
 
-  // Searches the live entries of `levels` and `newest` whose vessels are selected. `newest` may
-  // lack a source.
-  void search_levels(std::span<const Level> levels, const Level& newest,
-                     absl::FunctionRef<bool(VesselId)> is_selected);
+  // Searches the live entries of `levels` whose vessels are selected.
+  void search_levels(std::span<const Level> levels, absl::FunctionRef<bool(VesselId)> is_selected);
 
  protected:
   ~IndexSearch() = default;

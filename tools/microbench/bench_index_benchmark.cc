@@ -60,7 +60,7 @@ void find_vessels_of_scene(benchmark::State& state) {
     evict_caches(state);
     const Tube scene = draw_scene(random);
     IndexQuery query(solar_system, scene);
-    query.search_levels({}, level, [](VesselId) { return true; });
+    query.search_levels({&level, 1}, [](VesselId) { return true; });
     match_count += query.find_matches().size();
   }
   state.counters["matches"] = static_cast<double>(match_count);

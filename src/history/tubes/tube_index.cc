@@ -1,6 +1,7 @@
 #include "history/tubes/tube_index.h"
 
 #include <algorithm>
+#include <variant>
 
 #include "common/slot.h"
 #include "history/tubes/closed_tube_index.h"
@@ -25,6 +26,12 @@ constexpr size_t kMaxSmallQueryCandidateCount = 1024;
 // Where more vessels than the limit share one position.
 constexpr double kMinSceneRadiusM = 1;
 constexpr size_t kMaxWaitingQueryCount = 65536;
+
+bool is_large(const IndexQuery& query) {
+  return query.get_candidate_count() > kMaxSmallQueryCandidateCount;
+}
+
+Status make_size_error() { return absl::OutOfRangeError("the query exceeds QuerySize::kSmall"); }
 
 // A predicate for the vessels of `shards`.
 auto make_shard_filter(const std::vector<ShardId>& shards, uint32_t shard_count) {
@@ -190,7 +197,7 @@ void TubeIndex::finish_scan(PendingScan pending) {
       BackgroundQueue::kBulkRead,
       [scan = std::move(pending.scan), segments = std::move(segments), past = past_.snapshot,
        is_selected = std::move(is_selected)] {
-        scan->search_levels(*segments.levels, segments.newest, is_selected);
+        segments.finish_search(*scan, is_selected);
         return past.run_query(*scan, is_selected);
       },
       [this, rebuild_count = past_.rebuild_count,
@@ -216,10 +223,6 @@ void TubeIndex::start_query(WaitingQuery request) {
                         absl::UnavailableError("the orbit index is loading"));
     waiting_queries_.push_back(std::move(request));
   };
-  const auto refuse = [&] {
-    fail_query(std::move(request.on_done),
-               absl::OutOfRangeError("the query exceeds QuerySize::kSmall"));
-  };
   if (is_loading(request.shards)) return postpone();
 
   const Tube tube = make_query_tube(request.scene);
@@ -227,24 +230,33 @@ void TubeIndex::start_query(WaitingQuery request) {
   std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube);
   const auto is_selected = make_shard_filter(request.shards, shard_count_);
   std::erase_if(stale_vessels, [&](VesselId vessel) { return !is_selected(vessel); });
-  if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
+  if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount)
+    return fail_query(std::move(request.on_done), make_size_error());
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
 
   IndexQuery query(system_, tube,
                    {request.limits.vessel_count, position_tolerance_m_ + kMinSceneRadiusM});
-  heads_.run_query(query, is_selected);
-  const bool is_large = query.get_candidate_count() > kMaxSmallQueryCandidateCount;
-  if (is_large && must_be_small) return refuse();
-
-  QueryBatch large_query;
-  QueryBatch& batch = is_large ? large_query : small_queries_;
-  if (batch.queries.empty()) batch.rebuild_count = past_.rebuild_count;
+  HeadSegments segments = heads_.start_search(query, is_selected);
   request.position_tolerance_m = position_tolerance_m_;
+  StartedQuery started{std::move(query), request.shards, std::move(segments)};
+  if (is_large(started.query))
+    return start_large_query(std::move(request), std::move(started), past_.rebuild_count);
+
+  if (small_queries_.queries.empty()) small_queries_.rebuild_count = past_.rebuild_count;
+  small_queries_.requests.push_back(std::move(request));
+  small_queries_.queries.push_back(std::move(started));
+  if (small_queries_.queries.size() == kMaxBatchSize) return finish_small_queries();
+  if (!small_query_timer_.is_running()) small_query_timer_.start(kBatchDelay);
+}
+
+void TubeIndex::start_large_query(WaitingQuery request, StartedQuery query,
+                                  uint64_t rebuild_count) {
+  if (request.limits.size == QuerySize::kSmall)
+    return fail_query(std::move(request.on_done), make_size_error());
+  QueryBatch batch{.rebuild_count = rebuild_count};
   batch.requests.push_back(std::move(request));
   batch.queries.push_back(std::move(query));
-  if (is_large) return finish_queries(BackgroundQueue::kBulkRead, std::move(large_query));
-  if (batch.queries.size() == kMaxBatchSize) return finish_small_queries();
-  if (!small_query_timer_.is_running()) small_query_timer_.start(kBatchDelay);
+  finish_queries(BackgroundQueue::kBulkRead, std::move(batch));
 }
 
 // The limit grows with each yield, so writes cannot starve a query.
@@ -273,19 +285,26 @@ void TubeIndex::finish_small_queries() {
 
 // Between rebuilds the past only grows, so a later snapshot misses nothing.
 void TubeIndex::finish_queries(BackgroundQueue queue, QueryBatch batch) {
-  using Results = StatusOr<std::vector<SceneContacts>>;
-  std::vector<std::vector<ShardId>> shard_lists;
-  for (const WaitingQuery& request : batch.requests) shard_lists.push_back(request.shards);
+  // A query that proves large returns from the queue of the small ones.
+  using Result = std::variant<SceneContacts, StartedQuery>;
+  using Results = StatusOr<std::vector<Result>>;
   scope_.run_in_background(
       queue,
-      [queries = std::move(batch.queries), shard_lists = std::move(shard_lists),
-       past = past_.snapshot, shard_count = shard_count_]() mutable -> Results {
-        std::vector<SceneContacts> results;
-        for (size_t index = 0; index < queries.size(); ++index) {
-          IndexQuery query = std::move(queries[index]);
-          SUBSPACE_RETURN_IF_ERROR(
-              past.run_query(query, make_shard_filter(shard_lists[index], shard_count)));
-          results.push_back({query.get_radius(), merge_matches(query.find_matches())});
+      [queue, queries = std::move(batch.queries), past = past_.snapshot,
+       shard_count = shard_count_]() mutable -> Results {
+        std::vector<Result> results;
+        for (StartedQuery& started : queries) {
+          IndexQuery& query = started.query;
+          const auto is_selected = make_shard_filter(started.shards, shard_count);
+          if (const auto segments = std::exchange(started.segments, std::nullopt))
+            segments->finish_search(query, is_selected);
+          if (queue == BackgroundQueue::kRead && is_large(query)) {
+            results.emplace_back(std::move(started));
+            continue;
+          }
+          SUBSPACE_RETURN_IF_ERROR(past.run_query(query, is_selected));
+          results.emplace_back(
+              SceneContacts{query.get_radius(), merge_matches(query.find_matches())});
         }
         return results;
       },
@@ -298,8 +317,12 @@ void TubeIndex::finish_queries(BackgroundQueue queue, QueryBatch batch) {
         }
         const bool is_valid = is_current && results.ok();
         for (size_t index = 0; index < requests.size(); ++index) {
-          if (is_valid) {
-            SceneContacts& result = (*results)[index];
+          if (!is_valid) {
+            start_query(std::move(requests[index]));
+          } else if (auto* query = std::get_if<StartedQuery>(&(*results)[index])) {
+            start_large_query(std::move(requests[index]), std::move(*query), rebuild_count);
+          } else {
+            auto& result = std::get<SceneContacts>((*results)[index]);
             const WaitingQuery& request = requests[index];
             // Without rounding, since a lower radius marks the scene as crowded.
             const bool has_shrunk =
@@ -307,8 +330,6 @@ void TubeIndex::finish_queries(BackgroundQueue queue, QueryBatch batch) {
             result.radius_m = has_shrunk ? result.radius_m - request.position_tolerance_m
                                          : request.scene.radius_m;
             requests[index].on_done(std::move(result));
-          } else {
-            start_query(std::move(requests[index]));
           }
         }
       });

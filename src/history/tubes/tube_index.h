@@ -62,11 +62,18 @@ class TubeIndex {
     double position_tolerance_m = 0;
   };
 
-  // Queries whose heads have been searched. A worker searches the past and tests the candidates.
+  // The loop has searched the flat table of the heads. A worker does the rest.
+  struct StartedQuery {
+    IndexQuery query;
+    std::vector<ShardId> shards;
+    // Empty once they have been searched.
+    std::optional<HeadSegments> segments;
+  };
+
   struct QueryBatch {
     // Parallel.
     std::vector<WaitingQuery> requests;
-    std::vector<IndexQuery> queries;
+    std::vector<StartedQuery> queries;
     // The lowest at which the heads were searched.
     uint64_t rebuild_count = 0;
   };
@@ -87,6 +94,7 @@ class TubeIndex {
   bool refresh_for_query(std::vector<VesselId> vessels);
   Tube make_query_tube(const Tube& scene) const;
   void start_query(WaitingQuery request);
+  void start_large_query(WaitingQuery request, StartedQuery query, uint64_t rebuild_count);
   void finish_queries(BackgroundQueue queue, QueryBatch batch);
   void finish_small_queries();
   bool has_backlog() const;

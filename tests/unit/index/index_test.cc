@@ -15,6 +15,11 @@
 namespace subspace {
 namespace {
 
+void search_heads(const HeadIndex& heads, IndexQuery& query,
+                  absl::FunctionRef<bool(VesselId)> is_selected) {
+  heads.start_search(query, is_selected).finish_search(query, is_selected);
+}
+
 constexpr uint16_t kSlotCount = 40;
 
 // Each test applies random operations to an index and to `entries`, while merges are in progress.
@@ -111,7 +116,7 @@ TEST_P(IndexTest, LimitedQueryEqualsAFullScanAtItsRadius) {
   for (Tube site : sites) {
     const size_t limit = 1 + generator.draw_integer(12);
     IndexQuery query(system, site, {limit, 0.5});
-    heads.run_query(query, [](VesselId) { return true; });
+    search_heads(heads, query, [](VesselId) { return true; });
     ASSERT_TRUE(past.get_snapshot().run_query(query, [](VesselId) { return true; }).ok());
     const bool has_shrunk = query.get_radius() < std::exchange(site.radius_m, query.get_radius());
     const std::vector<IndexMatch> matches = sort_matches(query.find_matches());
@@ -138,7 +143,7 @@ TEST_P(IndexTest, QueryOfACrowdedSiteVisitsFewMoreEntriesThanItsLimit) {
   Tube site = draw_landed_tube(29'000);
   IndexQuery query(system, site, {kLimit});
   size_t visit_count = 0;
-  heads.run_query(query, [&](VesselId) { return ++visit_count > 0; });
+  search_heads(heads, query, [&](VesselId) { return ++visit_count > 0; });
   EXPECT_LT(visit_count, 3 * kLimit);
   site.radius_m = query.get_radius();
   const std::vector<IndexMatch> matches = sort_matches(query.find_matches());
