@@ -41,6 +41,10 @@ crosses two commit loops, so that now matters. The replica announces its scene l
 One thread ran all reads. A pool now does, with two priorities; bulk reads leave one worker to the others. The disk watchdog
 follows the oldest running job, because with a sum over the workers its own probes would hide a hung read.
 
+At first the workers searched only the past, and the scene loop all heads, because the flat table hides older entries of its vessels and keeps changing. In the three seconds
+after a machine's failure, that search was 0.36 of the two scene loops' 1.66 cores. The flat table now lists its vessels in an append-only set, so a query names a prefix of it, and
+copies nothing. With 1 million vessels and 75 queries a second, on a busy machine, the loop's `landing` class went from 430 to 363 µs per query (one run each). The work moves, and does not shrink.
+
 ## Late work
 
 Matching and resumption became urgent when late, and a resumption that outlasted the match log queried all its scenes again, at ten times the cost.
