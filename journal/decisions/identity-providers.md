@@ -2,8 +2,9 @@
 
 **Problem.** A studio's provider publishes rotating keys at a URL, and its subjects are strings. Nodes took keys only from files, and only numbers.
 
-**Keys.** Choosing a key by `kid` means parsing the header of a token that nobody has verified, which the verifier has so far never done. It tries each
-key of the set instead. Providers publish a few, and the limit is 32. A token that none verifies asks for a fetch, at most every 5 s, and
+**Keys.** The first version tried each key of the set, so as not to parse the header of a token that nobody has verified. But then a forged token cost up to 32
+signature checks, and a token was accepted under another key than it named. The header is now parsed first, by a parser without recursion that the fuzzer covers, and `kid`
+selects the key. A token or key without one still matches all. A token that none verifies asks for a fetch, at most every 5 s, and
 gets `UNAVAILABLE` unless the set is that recent. Holding the login until the fetch ends would have added a state to the connection, and the SDKs retry anyway.
 
 **Accounts.**

@@ -17,7 +17,7 @@ namespace {
 using Json = nlohmann::json;
 using NumberPointer = std::unique_ptr<BIGNUM, OpenSslDeleter<BN_free>>;
 
-// A token is tried under each of them.
+// A token without a kid header is tried under each of them.
 constexpr size_t kMaxKeyCount = 32;
 
 // Empty unless the member is a string.
@@ -70,19 +70,19 @@ KeyPointer decode_public_key(const Json& key) {
 
 }  // namespace
 
-StatusOr<std::vector<SigningKey>> parse_key_set(std::string_view json) {
+StatusOr<std::vector<ProviderKey>> parse_key_set(std::string_view json) {
   const Json set = Json::parse(json, nullptr, /*allow_exceptions=*/false);
   const auto members = set.find("keys");
   if (members == set.end() || !members->is_array()) {
     return absl::InvalidArgumentError("the text is not a JSON object with the array \"keys\"");
   }
-  std::vector<SigningKey> keys;
+  std::vector<ProviderKey> keys;
   for (const Json& member : *members) {
     if (member.contains("use") && get_text(member, "use") != "sig") continue;
     StatusOr<SigningKey> key = SigningKey::adopt_key_pair(decode_public_key(member));
     if (!key.ok() || (member.contains("alg") && get_text(member, "alg") != key->get_algorithm()))
       continue;
-    keys.push_back(*std::move(key));
+    keys.push_back({get_text(member, "kid"), *std::move(key)});
   }
   if (!keys.empty() && keys.size() <= kMaxKeyCount) return keys;
   return absl::InvalidArgumentError(
@@ -95,9 +95,9 @@ ProviderKeys::Keys ProviderKeys::get_keys() const {
   return keys_;
 }
 
-void ProviderKeys::set_keys(std::vector<SigningKey> keys) {
+void ProviderKeys::set_keys(std::vector<ProviderKey> keys) {
   const std::scoped_lock lock(mutex_);
-  keys_ = std::make_shared<const std::vector<SigningKey>>(std::move(keys));
+  keys_ = std::make_shared<const std::vector<ProviderKey>>(std::move(keys));
 }
 
 bool ProviderKeys::request_fetch(const Keys& tried_keys) {

@@ -62,18 +62,22 @@ const SigningKey* find_signer(const std::vector<TokenKey>& keys, const TokenPart
   return nullptr;
 }
 
-const SigningKey* find_signer(const std::vector<SigningKey>& keys, const TokenParts& parts) {
-  const auto signer = std::ranges::find_if(keys, [&](const SigningKey& key) {
-    return key.verify_signature(parts.signed_content, parts.signature);
-  });
-  return signer != keys.end() ? &*signer : nullptr;
-}
-
 // JSON null if `object` lacks the member, or is no object.
 const Json& get_member(const Json& object, const char* name) {
   static const Json kNull;
   const auto position = object.find(name);
   return position == object.end() ? kNull : *position;
+}
+
+// A token and a key that both have a `kid` must have the same.
+const SigningKey* find_signer(const std::vector<ProviderKey>& keys, const TokenParts& parts) {
+  const Json header = Json::parse(parts.header, nullptr, /*allow_exceptions=*/false);
+  const Json& key_id = get_member(header, "kid");
+  for (const auto& [id, key] : keys) {
+    if (!key_id.is_null() && !id.empty() && key_id != id) continue;
+    if (key.verify_signature(parts.signed_content, parts.signature)) return &key;
+  }
+  return nullptr;
 }
 
 Status check_header(const Json& header, std::string_view algorithm) {
@@ -161,21 +165,29 @@ PlayerId hash_account_name(const std::string& name) {
                   uint64_t{1} << 63);
 }
 
-// `allows_names` is set for a provider's token, where "007" and "7" are different accounts.
-StatusOr<PlayerId> read_player_claim(const Json& claims, const char* name, bool allows_names) {
+// Which texts of a claim are account names, and so are hashed.
+enum class AccountNames {
+  kNone,
+  // Earlier releases took any positive 64-bit number for the id, also "007".
+  kNonNumeric,
+  // For a provider, "007" and "7" are different accounts.
+  kNonCanonical,
+};
+
+StatusOr<PlayerId> read_player_claim(const Json& claims, const char* name, AccountNames names) {
   const std::string text = read_text_claim(claims, name);
   const char* end = text.data() + text.size();
   PlayerId player;
   const bool is_id =
       std::from_chars(text.data(), end, player.value).ptr == end && player != PlayerId();
-  if (allows_names && !text.empty() && (!is_id || text.starts_with('0') || player.value >> 63 != 0))
-    return hash_account_name(text);
-  if (is_id) return player;
+  const bool is_canonical = !text.starts_with('0') && player.value >> 63 == 0;
+  if (is_id && (is_canonical || names != AccountNames::kNonCanonical)) return player;
+  if (names != AccountNames::kNone && !text.empty()) return hash_account_name(text);
   return absl::InvalidArgumentError(
       fmt::format("the token's {} claim is not a positive 64-bit integer", name));
 }
 
-StatusOr<Identity> read_identity(const Json& claims, bool allows_names) {
+StatusOr<Identity> read_identity(const Json& claims, AccountNames names) {
   const Json& role = get_member(claims, "role");
   const std::string subject = read_text_claim(claims, "sub");
   if (role == "operator") return Identity{.is_operator = true, .subject = subject};
@@ -183,10 +195,10 @@ StatusOr<Identity> read_identity(const Json& claims, bool allows_names) {
   if (role == "monitor") return Identity{.is_monitor = true, .subject = subject};
 
   Identity identity;
-  SUBSPACE_ASSIGN_OR_RETURN(identity.player, read_player_claim(claims, "sub", allows_names));
+  SUBSPACE_ASSIGN_OR_RETURN(identity.player, read_player_claim(claims, "sub", names));
   if (!get_member(claims, "start_beside").is_null()) {
     SUBSPACE_ASSIGN_OR_RETURN(identity.start_beside,
-                              read_player_claim(claims, "start_beside", allows_names));
+                              read_player_claim(claims, "start_beside", names));
   }
   return identity;
 }
@@ -262,8 +274,9 @@ StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) cons
   if (!claims.is_object())
     return absl::InvalidArgumentError("the token's claims are not a JSON object");
   SUBSPACE_ASSIGN_OR_RETURN(const Duration remaining_lifetime, read_remaining_lifetime(claims));
-  SUBSPACE_ASSIGN_OR_RETURN(const Identity identity,
-                            read_identity(claims, provider_signer != nullptr));
+  AccountNames names = issuer.empty() ? AccountNames::kNone : AccountNames::kNonNumeric;
+  if (provider_signer != nullptr) names = AccountNames::kNonCanonical;
+  SUBSPACE_ASSIGN_OR_RETURN(const Identity identity, read_identity(claims, names));
   if (identity.is_player() && player_signer == nullptr) {
     return absl::InvalidArgumentError("only a key of tokens.key_files can sign a player's token");
   }

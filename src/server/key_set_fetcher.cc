@@ -20,7 +20,7 @@ KeySetFetcher::KeySetFetcher(EpollLoop& loop, const NodeConfig& config, Provider
     : loop_(loop),
       url_(config.jwks_url),
       ca_file_(config.jwks_ca_file),
-      cache_file_(config.data_directory / "jwks"),
+      cache_file_(config.data_directory / kKeySetCacheFile),
       keys_(keys),
       cached_text_(read_text_file(cache_file_).value_or("")),
       finish_time_(loop.get_time() - kMinFetchInterval),
@@ -28,7 +28,7 @@ KeySetFetcher::KeySetFetcher(EpollLoop& loop, const NodeConfig& config, Provider
       thread_(std::make_unique<TransferThread>(loop)) {
   if (cached_text_.starts_with(url_ + '\n')) {
     keys_.set_keys(
-        parse_key_set(cached_text_.substr(url_.size())).value_or(std::vector<SigningKey>()));
+        parse_key_set(cached_text_.substr(url_.size())).value_or(std::vector<ProviderKey>()));
   }
   timer_.start(0ms);
 }
@@ -68,7 +68,7 @@ Status KeySetFetcher::apply_response(const HttpTransfer& transfer) {
   if (!transfer.transport_error.empty()) return absl::UnavailableError(transfer.transport_error);
   if (transfer.status_code != 200)
     return absl::UnavailableError(fmt::format("HTTP status {}", transfer.status_code));
-  SUBSPACE_ASSIGN_OR_RETURN(std::vector<SigningKey> keys, parse_key_set(transfer.response_body));
+  SUBSPACE_ASSIGN_OR_RETURN(std::vector<ProviderKey> keys, parse_key_set(transfer.response_body));
   const std::string text = url_ + '\n' + transfer.response_body;
   if (std::exchange(cached_text_, text) == text) return absl::OkStatus();
   log_info("tokens.jwks_url has {} keys", keys.size());

@@ -9,6 +9,9 @@
 
 namespace subspace {
 
+// In the data directory.
+inline constexpr char kKeySetCacheFile[] = "jwks";
+
 class HttpTransfer;
 class TransferThread;
 

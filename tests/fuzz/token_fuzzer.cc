@@ -31,6 +31,18 @@ StatusOr<VerifiedToken> verify_token(std::string_view token) {
   return kVerifier.verify_token(token);
 }
 
+// The header is parsed before any signature is checked.
+void check_unsigned_header(std::string_view header) {
+  static const TokenVerifier kVerifier = [] {
+    TokenVerifier verifier{.provider_keys = std::make_shared<ProviderKeys>()};
+    verifier.provider_keys->set_keys(
+        {{"key1", SigningKey::parse(generate_key_pair().public_key_pem).value()}});
+    return verifier;
+  }();
+  SUBSPACE_CHECK(
+      !kVerifier.verify_token(absl::WebSafeBase64Escape(std::string(header)) + ".e30.AAAA").ok());
+}
+
 }  // namespace
 
 std::vector<std::string> make_seed_inputs() {
@@ -41,13 +53,15 @@ std::vector<std::string> make_seed_inputs() {
         verify_token(sign_claims(R"({"sub":"7","aud":"game",)" + times)).status()));
   }
   return {
-      claims, sign_claims(claims), R"({"role":"operator","exp":4e9,"aud":["game"]})",
+      claims, sign_claims(claims), R"({"alg":"ES256","kid":"key1"})",
+      R"({"role":"operator","exp":4e9,"aud":["game"]})",
       R"({"keys":[{"kty":"RSA","use":"sig","n":"AQAB","e":"AQAB"},{"kty":"EC","crv":"P-256","x":"AA","y":"AA"}]})"};
 }
 
 void check_input(std::string_view input) {
-  const StatusOr<std::vector<SigningKey>> keys = parse_key_set(input);
-  SUBSPACE_CHECK(!keys.ok() || !keys->front().is_secret());
+  check_unsigned_header(input);
+  const StatusOr<std::vector<ProviderKey>> keys = parse_key_set(input);
+  SUBSPACE_CHECK(!keys.ok() || !keys->front().key.is_secret());
   SUBSPACE_CHECK(!verify_token(input).ok() ||
                  input == append_signature(std::string(input.substr(0, input.rfind('.')))));
   const StatusOr<VerifiedToken> identity = verify_token(sign_claims(input));

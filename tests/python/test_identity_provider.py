@@ -73,6 +73,23 @@ async def test_any_subject_has_one_player_id(provider):
             assert refusal.value.code == v1.UNAUTHENTICATED
 
 
+async def test_key_file_signs_any_subject_of_the_issuer():
+    with run_cluster(False, ["--nodes=1", f'--set=tokens.issuer="{ISSUER}"']) as cluster:
+        secret = (cluster.directory / "token.key").read_text().strip()
+        for subject, player_id in (("auth0|5f7c", hash_subject("auth0|5f7c")), ("007", 7)):
+            claims = {"sub": subject, "iss": ISSUER, "exp": time.time() + 600}
+            assert await log_in(cluster, jwt.encode(claims, secret)) == player_id
+
+
+async def test_kid_selects_the_key(provider):
+    with run_cluster(False, provider.arguments) as cluster:
+        claims = jwt.decode(provider.sign_token("7"), options={"verify_signature": False})
+        assert await log_in(cluster, jwt.encode(claims, provider.key, "RS256")) == 7
+        with pytest.raises(RequestError) as refusal:
+            await log_in(cluster, jwt.encode(claims, provider.key, "RS256", {"kid": "another"}))
+        assert refusal.value.code == v1.UNAUTHENTICATED
+
+
 async def test_rotation_admits_the_new_key_and_withdraws_the_old(provider):
     with run_cluster(False, provider.arguments) as cluster:
         old_token = provider.sign_token("1")

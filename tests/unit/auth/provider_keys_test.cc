@@ -17,7 +17,7 @@ TEST(KeySetTest, SkipsSecretsAndWeakKeys) {
   const auto keys = parse_key_set(kKeySet);
   ASSERT_TRUE(keys.ok()) << keys.status();
   ASSERT_EQ(keys->size(), 1);
-  EXPECT_EQ(keys->front().get_algorithm(), "ES256");
+  EXPECT_EQ(keys->front().key.get_algorithm(), "ES256");
 }
 
 TEST(ProviderKeysTest, KeysThatWereReplacedDuringAVerificationAreNotCurrent) {
@@ -36,7 +36,7 @@ TEST(KeySetTest, MutatedSetYieldsNoOtherKey) {
     text[random.generate_bits() % text.size()] = static_cast<char>(random.generate_bits());
     const auto keys = parse_key_set(text);
     if (keys.ok()) {
-      ASSERT_TRUE(keys->size() == 1 && keys->front().get_algorithm() == "ES256") << text;
+      ASSERT_TRUE(keys->size() == 1 && keys->front().key.get_algorithm() == "ES256") << text;
     }
   }
 }
