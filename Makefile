@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests packages test test-release test-asan test-tsan test-mutations lint format clean
+.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests check-manifests packages test test-release test-asan test-tsan test-mutations lint format clean
 
 OPTIMIZED_SERVER := build/optimized/bin/subspace
 # Directories are included, because deleting a file changes only their timestamps.
@@ -41,6 +41,14 @@ bench-peers: build build/valkey/bin/valkey-server
 
 build/valkey/bin/valkey-server:
 	micromamba create -y -p $(CURDIR)/build/valkey -c conda-forge valkey-server
+
+check-manifests: build/kubernetes/bin/kube-apiserver
+	unshare --map-root-user --net --pid --mount-proc --kill-child \
+	  scripts/validate-manifests build/kubernetes/bin
+
+build/kubernetes/bin/kube-apiserver:
+	micromamba create -y -p $(CURDIR)/build/kubernetes -c conda-forge etcd kubernetes-client \
+	  kubernetes-server
 
 VESSEL_COUNT ?= 200000
 bench-requests: build

@@ -54,6 +54,7 @@
 | [one-node-growth](decisions/one-node-growth.md) | A cluster with one data node does not grow in place |
 | [operator-key](decisions/operator-key.md) | A key pair for operators |
 | [orbit-index](decisions/orbit-index.md) | The orbit index |
+| [orchestrators](decisions/orchestrators.md) | Gateways that join by themselves, one configuration, and the PROXY protocol |
 | [pair-horizon](decisions/pair-horizon.md) | Showing two-vessel writes whole |
 | [peer-certificates](decisions/peer-certificates.md) | Peer certificates are not bound to node ids |
 | [peer-links](decisions/peer-links.md) | Peer links and placement |

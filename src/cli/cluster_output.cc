@@ -8,6 +8,7 @@
 
 #include "cli/progress_line.h"
 #include "cli/text_table.h"
+#include "cluster/topology_format.h"
 #include "deployment/cluster_calls.h"
 #include "metadata/cluster_status.h"
 
@@ -86,6 +87,7 @@ Status wait_and_print_status(const ConnectionArguments& connection, Duration sta
 
 std::string describe_unready_node(const internal::ClusterStatus& status) {
   for (const internal::NodeStatus& node : status.nodes()) {
+    if (is_ephemeral(NodeId(node.record().id()))) continue;
     const std::string& error = node.has_report() ? node.report().readiness_error() : node.state();
     if (!error.empty()) return fmt::format("node {}: {}", node.record().id(), error);
   }

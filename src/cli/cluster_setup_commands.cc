@@ -8,10 +8,13 @@
 #include "cli/commands.h"
 #include "cli/text_table.h"
 #include "cluster/placement.h"
+#include "cluster/topology_format.h"
 #include "deployment/cluster_calls.h"
 #include "deployment/cluster_directory.h"
 #include "deployment/default_layout.h"
+#include "deployment/shared_configuration.h"
 #include "net/address.h"
+#include "node/settings_changes.h"
 
 namespace subspace {
 namespace {
@@ -28,6 +31,11 @@ struct ConfigureArguments {
   bool is_gateway_only = false;
   bool prints_json = false;
   PlacementArguments placement;
+};
+
+struct ShareArguments {
+  std::string directory = kDefaultClusterDirectory;
+  SharedConfiguration configuration;
 };
 
 struct InitArguments {
@@ -126,7 +134,7 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   const int old_node_count = manifest.nodes_size();
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans,
                             plan_nodes(arguments, manifest, directory.get_next_node_id()));
-  if (old_node_count == 0)
+  if (old_node_count == 0 && (manifest.cluster_name().empty() || manifest.is_cluster_name_used()))
     SUBSPACE_RETURN_IF_ERROR(directory.set_cluster_name(generate_cluster_name()));
   if (!arguments.dns_name.empty()) directory.set_dns_name(arguments.dns_name);
   SUBSPACE_RETURN_IF_ERROR(directory.add_nodes(plans));
@@ -146,6 +154,16 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   return absl::OkStatus();
 }
 
+Status share_configuration(const ShareArguments& arguments) {
+  SUBSPACE_ASSIGN_OR_RETURN(
+      const std::filesystem::path directory,
+      write_shared_configuration(arguments.directory, arguments.configuration));
+  fmt::print(
+      "Wrote {}. Give it to every node; docs/orchestrators.md lists the variables of each.\n",
+      directory.string());
+  return absl::OkStatus();
+}
+
 Status check_repeated_settings(const v1::Settings& stored, v1::Settings requested) {
   if (!requested.has_shard_count()) requested.set_shard_count(stored.shard_count());
   if (google::protobuf::util::MessageDifferencer::Equivalent(stored, requested)) {
@@ -156,12 +174,27 @@ Status check_repeated_settings(const v1::Settings& stored, v1::Settings requeste
       "directories");
 }
 
+// The command that founded the cluster stays valid after a change of the settings.
+Status check_existing_settings(const internal::Topology& topology, const v1::Settings& requested) {
+  if (check_restart_settings(get_founding_settings(topology), requested).ok())
+    return absl::OkStatus();
+  const Status status = check_restart_settings(topology.settings(), requested);
+  if (status.ok()) return status;
+  return absl::AlreadyExistsError(fmt::format("each node already belongs to cluster {:016x}: {}",
+                                              topology.cluster_id(),
+                                              std::string(status.message())));
+}
+
 Status init_cluster(const InitArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings settings, arguments.settings.load_settings());
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
   if (const auto unfinished = find_unfinished_topology(nodes)) {
     SUBSPACE_RETURN_IF_ERROR(check_repeated_settings(unfinished->settings(), settings));
     SUBSPACE_RETURN_IF_ERROR(resume_initialization(nodes, *unfinished));
+  } else if (const auto existing = find_common_topology(nodes)) {
+    SUBSPACE_RETURN_IF_ERROR(check_existing_settings(*existing, settings));
+    fmt::print(stderr, "The nodes already belong to cluster {:016x}; nothing has changed.\n",
+               existing->cluster_id());
   } else {
     SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_new_universe(nodes, settings));
     SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
@@ -197,8 +230,23 @@ void add_cluster_configure_command(CommandLine& cluster) {
   command.add_flag("--json", arguments.prints_json, "Print the manifest");
 }
 
+void add_cluster_share_command(CommandLine& cluster) {
+  CommandLine command = cluster.add_command(
+      "configure-shared", "Write one configuration and certificate for any number of nodes");
+  ShareArguments& arguments = command.set_action(share_configuration);
+  command.add_option("seeds", arguments.configuration.seeds,
+                     "Each is HOST or HOST:PORT of data nodes' peer listeners; a name may resolve "
+                     "to several",
+                     Presence::kRequired);
+  add_cluster_directory_option(command, arguments.directory);
+  command.add_option("--dns-name", arguments.configuration.dns_names,
+                     "A further name for the certificate, such as the one that clients connect to "
+                     "or *.example.com");
+}
+
 void add_cluster_init_command(CommandLine& cluster) {
-  CommandLine command = cluster.add_command("init", "Found a cluster from running, empty nodes");
+  CommandLine command = cluster.add_command(
+      "init", "Found a cluster from running, empty nodes, unless they already form one");
   InitArguments& arguments = command.set_action(init_cluster);
   arguments.connection.add_options(command);
   arguments.settings.add_options(command);

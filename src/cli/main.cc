@@ -31,6 +31,7 @@ int main(int argument_count, char** arguments) {
   subspace::CommandLine cluster = program.add_group("cluster", "Create and change a cluster");
   subspace::add_cluster_up_command(cluster);
   subspace::add_cluster_configure_command(cluster);
+  subspace::add_cluster_share_command(cluster);
   subspace::add_cluster_init_command(cluster);
   subspace::add_cluster_host_commands(cluster);
   subspace::add_cluster_upgrade_command(cluster);

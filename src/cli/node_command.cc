@@ -35,7 +35,7 @@ struct NodeArguments {
 };
 
 Status run_node(const NodeArguments& arguments) {
-  NodeConfigSource source{arguments.config_file, arguments.overrides};
+  NodeConfigSource source{arguments.config_file, arguments.overrides, list_override_variables()};
   if (arguments.node_id != 0) {
     source.overrides.push_back(fmt::format("node_id={}", arguments.node_id));
   }
@@ -53,8 +53,10 @@ Status run_node(const NodeArguments& arguments) {
 void add_node_command(CommandLine& program) {
   CommandLine command = program.add_command("node", "Run one node");
   NodeArguments& arguments = command.set_action(run_node);
-  command.add_option("--config", arguments.config_file, "A TOML file, which flags override");
-  command.add_option("--id", arguments.node_id, {1, UINT32_MAX}, "Unique within the cluster");
+  command.add_option("--config", arguments.config_file,
+                     "A TOML file, which SUBSPACE__TABLE__KEY variables and then flags override");
+  command.add_option("--id", arguments.node_id, {1, UINT32_MAX},
+                     "Unique within the cluster; a gateway-only node without one joins by itself");
   for (size_t index = 0; index < kStringFlags.size(); ++index) {
     command.add_option(kStringFlags[index].name, arguments.flag_values[index],
                        kStringFlags[index].description);

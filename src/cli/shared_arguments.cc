@@ -81,6 +81,10 @@ StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
   if (!ca_file.empty()) {
     SUBSPACE_ASSIGN_OR_RETURN(client.trusted_certificates_pem, read_text_file(ca_file));
   }
+  if (node_urls.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the cluster.json in {} lists no node; pass --url", directory));
+  }
   std::vector<AdminClient> nodes;
   for (const std::string& url : node_urls) nodes.emplace_back(client).url = url;
   return nodes;

@@ -35,6 +35,7 @@ void DialSchedule::set_topology(const internal::Topology& topology) {
     if (previous != targets_.end()) {
       target.node = previous->node;
       target.responder = previous->responder;
+      target.is_fallback |= target.is_seed && previous->is_fallback;
       target.next_attempt_time = previous->next_attempt_time;
       target.link = previous->link;
     } else if (target.is_fallback || target.is_relayed) {
@@ -51,6 +52,11 @@ bool DialSchedule::has_target(NodeId node) const {
 bool DialSchedule::confirm_target(const PeerLink& link, NodeId node) {
   const auto target = std::ranges::find(targets_, &link, &DialTarget::link);
   if (target == targets_.end()) return has_target(node);
+  // A name with several addresses may reach a peer at the next attempt.
+  if (target->is_seed && node == local_node_) {
+    target->is_fallback = true;
+    return true;
+  }
   if (target->is_seed) target->node = node;
   target->responder = node;
   return target->node == node;
@@ -73,19 +79,23 @@ std::vector<DialTarget> DialSchedule::list_seed_targets() const {
 
 std::vector<DialTarget> DialSchedule::list_targets(const internal::Topology& topology) const {
   const internal::NodeRecord* local = find_node_record(topology, local_node_);
-  if (local == nullptr) return list_seed_targets();
+  const bool is_local_ephemeral = is_ephemeral(local_node_);
+  if (local == nullptr && !is_local_ephemeral) return list_seed_targets();
 
   std::vector<DialTarget> targets;
-  if (!advertised_address_.empty() && advertised_address_ != local->peer_address()) {
+  if (is_local_ephemeral ||
+      (!advertised_address_.empty() && advertised_address_ != local->peer_address())) {
     targets = list_seed_targets();
   }
+  const bool is_gateway_only = is_local_ephemeral || local->is_gateway_only();
   for (const internal::NodeRecord& peer : topology.nodes()) {
-    if (&peer == local || (peer.is_gateway_only() && local->is_gateway_only())) continue;
+    if (&peer == local || (peer.is_gateway_only() && is_gateway_only)) continue;
+    if (is_ephemeral(NodeId(peer.id()))) continue;
     const auto entry = address_overrides_.find(NodeId(peer.id()));
     targets.push_back({
         .address = entry == address_overrides_.end() ? peer.peer_address() : entry->second,
         .node = NodeId(peer.id()),
-        .is_fallback = std::pair(local->is_gateway_only(), local->id()) <
+        .is_fallback = std::pair(is_gateway_only, local_node_.value) <
                        std::pair(peer.is_gateway_only(), peer.id()),
     });
     if (!targets.back().is_fallback)

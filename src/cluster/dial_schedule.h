@@ -36,6 +36,7 @@ struct DialTarget {
 // gateway-only end dials, or else the higher id. The other end dials as a slow fallback, because a
 // peer with an empty disk may know no address. A node that is in no topology dials its seeds.
 // So does one whose address has changed, because the addresses of its peers may have changed too.
+// An ephemeral gateway dials the data nodes whether or not it is listed, and is never dialed.
 // While a link is down, the end that dials first also tries tunnels through other nodes.
 class DialSchedule {
  public:

@@ -156,7 +156,7 @@ void PeerMesh::on_link_hello(PeerLink& link) {
     log_info("node {}: link to node {} is up", options_.local_node, peer);
   }
   up_links_[peer] = &link;
-  boot_ids_[peer] = link.get_peer().boot_id;
+  if (!is_ephemeral(peer)) boot_ids_[peer] = link.get_peer().boot_id;
   announce_link(peer, &link);
 }
 
@@ -252,6 +252,9 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
         fmt::format("node {} has cluster_name \"{}\", expected \"{}\"", peer.node,
                     peer.cluster_name, local.cluster_name));
   }
+  // The gateway's next attempt may reach a member under the same seed name.
+  if (is_ephemeral(local.node) && peer.cluster_id == 0)
+    return absl::UnavailableError(fmt::format("node {} is in no cluster", peer.node));
   if (fenced_nodes_.contains(peer.node)) {
     SUBSPACE_COUNT_PATH("fenced_node_refused");
     return absl::FailedPreconditionError(fmt::format(
@@ -332,6 +335,8 @@ void PeerMesh::dial_peers() {
   const MonotonicTime now = context_.loop.get_time();
   for (DialTarget& target : dial_schedule_.get_targets()) {
     if (target.link != nullptr || now < target.next_attempt_time) continue;
+    // Any peer names the others, and a second connection to one would replace its link.
+    if (target.is_seed && is_ephemeral(options_.local_node) && !up_links_.empty()) continue;
     if (target.is_relayed) {
       if (!is_link_up(target.node)) dial_through_relay(target);
     } else if (target.node != options_.local_node && find_direct_link(target.node) == nullptr &&

@@ -73,7 +73,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   // In ascending order, without the local node.
   std::vector<NodeId> get_connected_peers() const;
   size_t count_relayed_links() const;
-  // Of the newest process of `node` that was linked with this one, or is this one. Otherwise zero.
+  // Of the newest process of `node` that was linked with this one, or is this one. Otherwise zero,
+  // as for an ephemeral peer.
   uint64_t find_boot_id(NodeId node) const;
 
   Endpoint get_local_endpoint() const override { return options_.local_node; }

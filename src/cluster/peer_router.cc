@@ -17,6 +17,12 @@ PeerRouter::~PeerRouter() { peers_.set_handler(Service::kRouting, nullptr); }
 void PeerRouter::set_topology(const internal::Topology& topology) {
   client_addresses_.clear();
   machine_nodes_.clear();
+  const auto has_left = [&](NodeId node) {
+    return is_ephemeral(node) && node != peers_.get_local_node() &&
+           find_node_record(topology, node) == nullptr;
+  };
+  std::erase_if(gateway_only_nodes_, has_left);
+  std::erase_if(stopping_nodes_, has_left);
   const internal::NodeRecord* local = find_node_record(topology, peers_.get_local_node());
   std::map<std::string_view, std::vector<NodeId>> data_nodes_by_machine;
   for (const internal::NodeRecord& node : topology.nodes()) {

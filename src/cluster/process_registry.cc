@@ -64,14 +64,23 @@ Status ProcessRegistry::load(FileSystem& files, uint64_t min_number) {
 void ProcessRegistry::set_topology(const internal::Topology& topology) {
   for (const uint32_t id : topology.removed_node_ids()) non_voting_nodes_.emplace(id);
   for (const internal::NodeRecord& record : topology.nodes()) {
-    if (record.is_gateway_only()) non_voting_nodes_.emplace(record.id());
+    const NodeId node(record.id());
+    if (record.is_gateway_only() && !is_ephemeral(node)) non_voting_nodes_.insert(node);
   }
+  std::erase_if(incarnations_, [&](const auto& entry) {
+    const NodeId node = entry.first;
+    return is_ephemeral(node) && !peers_.is_link_up(node) && !find_node_record(topology, node);
+  });
+}
+
+bool ProcessRegistry::may_vote(NodeId node) const {
+  return !is_ephemeral(node) && !non_voting_nodes_.contains(node);
 }
 
 void ProcessRegistry::record_incarnation(NodeId node, Incarnation incarnation) {
   if (incarnation <= find_incarnation(node)) return;
   store_incarnation(node, incarnation);
-  if (!non_voting_nodes_.contains(node)) {
+  if (may_vote(node)) {
     const std::string message = encode_incarnation(node);
     for (const NodeId peer : linked_peers_) peers_.send_bytes(peer, Service::kProcesses, message);
   }
@@ -113,7 +122,7 @@ void ProcessRegistry::on_link_up(NodeId peer) {
   store_incarnation(local_.node, local_.get_incarnation());
   internal::IncarnationList list;
   for (const auto& [node, incarnation] : incarnations_) {
-    if (!non_voting_nodes_.contains(node)) add_entry(list, node, incarnation);
+    if (may_vote(node)) add_entry(list, node, incarnation);
   }
   peers_.send(peer, Service::kProcesses, list);
 }
@@ -137,7 +146,7 @@ void ProcessRegistry::resolve_local_conflict(Incarnation other) {
 
 void ProcessRegistry::store_incarnation(NodeId node, Incarnation incarnation) {
   if (std::exchange(incarnations_[node], incarnation) == incarnation) return;
-  if (files_ == nullptr || non_voting_nodes_.contains(local_.node)) return;
+  if (files_ == nullptr || !may_vote(local_.node) || is_ephemeral(node)) return;
   const bool is_writing = !unsynced_nodes_.empty();
   unsynced_nodes_.insert(node);
   if (!is_writing) start_write();
@@ -148,7 +157,7 @@ void ProcessRegistry::start_write() {
   file.set_format_version(kFileFormatVersion);
   file.set_cluster_id(local_.cluster_id);
   for (const auto& [node, incarnation] : incarnations_) {
-    add_entry(*file.mutable_incarnations(), node, incarnation);
+    if (!is_ephemeral(node)) add_entry(*file.mutable_incarnations(), node, incarnation);
   }
   scope_.run_in_background(
       BackgroundQueue::kLog,

@@ -55,6 +55,7 @@ class ProcessRegistry final : public PeerHandler {
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override { linked_peers_.erase(peer); }
 
+  bool may_vote(NodeId node) const;
   void resolve_local_conflict(Incarnation other);
   void store_incarnation(NodeId node, Incarnation incarnation);
   void start_write();

@@ -12,6 +12,15 @@ namespace subspace {
 
 inline constexpr uint32_t kTopologyFormatVersion = 1;
 
+// A gateway-only node without a configured id is ephemeral: each process draws an id from here on,
+// starts with an empty disk, and joins and leaves by itself. See node/ephemeral_membership.h.
+inline constexpr uint32_t kFirstEphemeralNodeId = 4'000'000'000;
+
+inline bool is_ephemeral(NodeId node) { return node.value >= kFirstEphemeralNodeId; }
+inline NodeId make_ephemeral_node_id(uint64_t random_bits) {
+  return NodeId(kFirstEphemeralNodeId + random_bits % (UINT32_MAX - kFirstEphemeralNodeId));
+}
+
 using NodeIdList = google::protobuf::RepeatedField<uint32_t>;
 
 // Requires kTopologyFormatVersion, a nonzero cluster_id and version, unique nonzero node ids, and

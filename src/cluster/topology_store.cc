@@ -50,13 +50,15 @@ bool predates_growth(const internal::Topology& stored, const internal::Topology&
          offered.version() > stored.version() && count_data_nodes(offered) > 1;
 }
 
-// The same from a peer's side. A descendant of `stored` would list the local node or its removal.
-bool is_fork(const internal::Topology& stored, const internal::Topology& offered,
-             NodeId local_node) {
+// The same from a peer's side. A descendant of `stored` would list each of its nodes or the
+// removal, except for ephemeral gateways.
+bool is_fork(const internal::Topology& stored, const internal::Topology& offered) {
   return may_predate_growth(offered) && offered.version() > stored.version() &&
-         find_node_record(stored, local_node) != nullptr &&
-         find_node_record(offered, local_node) == nullptr &&
-         std::ranges::count(offered.removed_node_ids(), local_node.value) == 0;
+         std::ranges::any_of(stored.nodes(), [&](const internal::NodeRecord& record) {
+           const NodeId node(record.id());
+           return !is_ephemeral(node) && find_node_record(offered, node) == nullptr &&
+                  std::ranges::count(offered.removed_node_ids(), node.value) == 0;
+         });
 }
 
 }  // namespace
@@ -136,7 +138,7 @@ Status TopologyStore::receive_topology(NodeId sender,
       on_failure_(error);
       return error;
     }
-    if (is_fork(newest_, offered, peers_.get_local_node())) {
+    if (is_fork(newest_, offered)) {
       return absl::FailedPreconditionError(
           "it comes from a data directory that predates the cluster's growth; move that directory "
           "aside");

@@ -1,8 +1,13 @@
 #include "config/toml_reader.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <set>
 #include <sstream>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <google/protobuf/message.h>
 #include <toml++/toml.h>
@@ -13,10 +18,14 @@ namespace subspace {
 namespace {
 
 constexpr std::string_view kOverrideSource = "command line";
+constexpr std::string_view kVariableSource = "environment variable ";
+// Kubernetes defines variables such as SUBSPACE_PORT for a service of that name.
+constexpr std::string_view kVariablePrefix = "SUBSPACE__";
 constexpr Duration kMaxDuration = 3650 * kDay;
 
 bool is_override(const toml::node& node) {
-  return node.source().path != nullptr && *node.source().path == kOverrideSource;
+  const auto& source = node.source().path;
+  return source != nullptr && (*source == kOverrideSource || source->starts_with(kVariableSource));
 }
 
 StatusOr<toml::table> parse_table(std::string_view text, std::string_view source) {
@@ -45,7 +54,7 @@ struct TomlReader::Document {
   Status make_error(const toml::node* node, std::string_view text) const {
     std::string location = file_name;
     if (node != nullptr && is_override(*node)) {
-      location = kOverrideSource;
+      location = *node->source().path;
     } else if (node != nullptr) {
       location += fmt::format(":{}", node->source().begin.line);
     }
@@ -137,10 +146,18 @@ StatusOr<TomlReader> TomlReader::parse_file(const std::filesystem::path& path) {
 }
 
 StatusOr<TomlReader> TomlReader::parse_with_overrides(const std::filesystem::path& path,
-                                                      const std::vector<std::string>& overrides) {
+                                                      const std::vector<std::string>& overrides,
+                                                      const std::vector<std::string>& variables) {
   SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, path.empty()
                                                  ? parse_text("", std::string(kOverrideSource))
                                                  : parse_file(path));
+  for (const std::string& variable : variables) {
+    const std::string name = variable.substr(0, variable.find('='));
+    const std::string key = absl::StrReplaceAll(
+        absl::AsciiStrToLower(name.substr(kVariablePrefix.size())), {{"__", "."}});
+    SUBSPACE_RETURN_IF_ERROR(root.apply_assignment(key + variable.substr(name.size()),
+                                                   std::string(kVariableSource) + name));
+  }
   for (const std::string& assignment : overrides) {
     SUBSPACE_RETURN_IF_ERROR(root.apply_override(assignment));
   }
@@ -148,16 +165,20 @@ StatusOr<TomlReader> TomlReader::parse_with_overrides(const std::filesystem::pat
 }
 
 Status TomlReader::apply_override(std::string_view assignment) {
+  return apply_assignment(assignment, kOverrideSource);
+}
+
+Status TomlReader::apply_assignment(std::string_view assignment, std::string_view source) {
   const size_t value_start = assignment.find('=') + 1;
-  StatusOr<toml::table> parsed = parse_table(assignment, kOverrideSource);
+  StatusOr<toml::table> parsed = parse_table(assignment, source);
   if (!parsed.ok()) {
     parsed = parse_table(std::string(assignment.substr(0, value_start)) +
                              quote_toml_string(assignment.substr(value_start)),
-                         kOverrideSource);
+                         source);
   }
   if (!parsed.ok() || parsed->empty()) {
-    return absl::InvalidArgumentError(fmt::format("{}: {} does not have the form key=value",
-                                                  kOverrideSource, quote_toml_string(assignment)));
+    return absl::InvalidArgumentError(fmt::format("{}: {} does not have the form key=value", source,
+                                                  quote_toml_string(assignment)));
   }
   merge_tables(table_->values, *parsed);
   return absl::OkStatus();
@@ -309,6 +330,15 @@ Status TomlReader::finish() const {
   const Document& document = *table_->document;
   SUBSPACE_RETURN_IF_ERROR(document.check_keys_read(document.root, ""));
   return document.first_error;
+}
+
+std::vector<std::string> list_override_variables() {
+  std::vector<std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (std::string_view(*entry).starts_with(kVariablePrefix)) variables.emplace_back(*entry);
+  }
+  std::ranges::sort(variables);
+  return variables;
 }
 
 std::string quote_toml_string(std::string_view text) {

@@ -30,9 +30,11 @@ class TomlReader {
  public:
   static StatusOr<TomlReader> parse_text(std::string_view text, const std::string& file_name);
   static StatusOr<TomlReader> parse_file(const std::filesystem::path& path);
-  // Applies each of `overrides` to the file, or to an empty document if `path` is empty.
+  // Applies each of `overrides` to the file, or to an empty document if `path` is empty. Before
+  // them come those of `variables`, which have the form "SUBSPACE__TABLE__KEY=value".
   static StatusOr<TomlReader> parse_with_overrides(const std::filesystem::path& path,
-                                                   const std::vector<std::string>& overrides);
+                                                   const std::vector<std::string>& overrides,
+                                                   const std::vector<std::string>& variables = {});
 
   // Applies a command line's "dotted.key=value" before any read. A value that is not valid TOML is
   // taken as a string.
@@ -82,10 +84,14 @@ class TomlReader {
       std::min<uint64_t>(std::numeric_limits<Integer>::max(), std::numeric_limits<int64_t>::max());
 
   explicit TomlReader(Table table);
+  Status apply_assignment(std::string_view assignment, std::string_view source);
   std::optional<int64_t> find_integer(std::string_view key, int64_t minimum, int64_t maximum);
 
   std::shared_ptr<Table> table_;
 };
+
+// The process's environment variables that parse_with_overrides() accepts, in sorted order.
+std::vector<std::string> list_override_variables();
 
 // `text` as a TOML string literal.
 std::string quote_toml_string(std::string_view text);

@@ -86,6 +86,18 @@ std::optional<internal::Topology> find_unfinished_topology(const std::vector<Adm
   return cluster_ids.size() == 1 ? topology : std::nullopt;
 }
 
+std::optional<internal::Topology> find_common_topology(const std::vector<AdminClient>& nodes) {
+  std::set<uint64_t> cluster_ids;
+  for (const AdminClient& node : nodes) {
+    const StatusOr<internal::NodeIdentity> identity = get_identity(node);
+    if (!identity.ok() || !identity->is_member()) return std::nullopt;
+    cluster_ids.insert(identity->cluster_id());
+  }
+  if (cluster_ids.size() != 1) return std::nullopt;
+  const auto topology = nodes.front().get_message<internal::Topology>("/v1/cluster/topology");
+  return topology.ok() ? std::optional(*topology) : std::nullopt;
+}
+
 Status resume_initialization(const std::vector<AdminClient>& nodes,
                              const internal::Topology& topology) {
   for (const AdminClient& node : nodes) {

@@ -32,6 +32,9 @@ Status initialize_cluster(const std::vector<AdminClient>& nodes,
 // The topology of an interrupted initialize_cluster(). Empty if there was none, or if one of
 // `nodes` does not answer or holds other data.
 std::optional<internal::Topology> find_unfinished_topology(const std::vector<AdminClient>& nodes);
+// The topology of the cluster that all `nodes` are members of. Empty if there is none, or if one of
+// them does not answer.
+std::optional<internal::Topology> find_common_topology(const std::vector<AdminClient>& nodes);
 // `topology` comes from find_unfinished_topology().
 Status resume_initialization(const std::vector<AdminClient>& nodes,
                              const internal::Topology& topology);

@@ -74,6 +74,8 @@ Status copy_key_file(const std::filesystem::path& source, const std::filesystem:
   return write_text_file(directory / source.filename(), text, FileAccess::kOwnerOnly);
 }
 
+std::string format_common_name(NodeId node) { return fmt::format("subspace node {}", node); }
+
 std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
                           const internal::ClusterManifest& manifest, bool uses_operator_key) {
   const bool has_client_tls = manifest.has_client_tls();
@@ -276,7 +278,8 @@ Status ClusterDirectory::move_nodes(const std::map<NodeId, std::string>& new_hos
     SUBSPACE_ASSIGN_OR_RETURN(configs[node], rewrite_config(get_node(node), host, moved));
   }
   for (const auto& [node, host] : new_hosts) {
-    SUBSPACE_RETURN_IF_ERROR(write_node_certificate(node, host));
+    SUBSPACE_RETURN_IF_ERROR(
+        write_certificate(get_node_directory(node), format_common_name(node), {host}));
     SUBSPACE_RETURN_IF_ERROR(write_text_file(get_node(node).config_file(), configs[node]));
   }
   manifest_ = std::move(moved);
@@ -389,26 +392,32 @@ internal::NodeManifest ClusterDirectory::make_node_manifest(NodeId id, const Nod
   return node;
 }
 
-Status ClusterDirectory::write_node_certificate(NodeId node, const std::string& host) const {
+Status ClusterDirectory::write_certificate(const std::filesystem::path& directory,
+                                           const std::string& common_name,
+                                           std::vector<std::string> hosts) const {
   SUBSPACE_ASSIGN_OR_RETURN(const std::string ca_key, read_text_file(directory_ / kCaKeyFile));
-  std::vector<std::string> hosts{host};
   if (!manifest_.dns_name().empty()) hosts.push_back(manifest_.dns_name());
   SUBSPACE_ASSIGN_OR_RETURN(const CertifiedKey identity,
-                            issue_certificate({ca_certificate_pem_, ca_key},
-                                              fmt::format("subspace node {}", node), hosts));
-  const std::filesystem::path directory = get_node_directory(node);
+                            issue_certificate({ca_certificate_pem_, ca_key}, common_name, hosts));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / "node.crt", identity.certificate_pem));
   return write_text_file(directory / "node.key", identity.private_key_pem, FileAccess::kOwnerOnly);
 }
 
-Status ClusterDirectory::write_node_files(const NodePlan& plan,
-                                          const internal::NodeManifest& node) const {
-  SUBSPACE_RETURN_IF_ERROR(write_node_certificate(NodeId(node.id()), plan.host));
-  const std::filesystem::path directory = get_node_directory(NodeId(node.id()));
+Status ClusterDirectory::write_credentials(const std::filesystem::path& directory,
+                                           const std::string& common_name,
+                                           const std::vector<std::string>& hosts) const {
+  SUBSPACE_RETURN_IF_ERROR(write_certificate(directory, common_name, hosts));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
   SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kTokenKeyFile, directory));
-  if (uses_operator_key_)
-    SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kOperatorPublicKeyFile, directory));
+  if (!uses_operator_key_) return absl::OkStatus();
+  return copy_key_file(directory_ / kOperatorPublicKeyFile, directory);
+}
+
+Status ClusterDirectory::write_node_files(const NodePlan& plan,
+                                          const internal::NodeManifest& node) const {
+  const NodeId id(node.id());
+  SUBSPACE_RETURN_IF_ERROR(
+      write_credentials(get_node_directory(id), format_common_name(id), {plan.host}));
   return write_text_file(node.config_file(),
                          format_config(plan, node, manifest_, uses_operator_key_));
 }

@@ -40,6 +40,7 @@ std::string get_node_host(const internal::NodeManifest& node);
 //   token.key                          the secret of players' tokens
 //   operator.key, operator.pub         the key pair of other tokens; nodes get the public key
 //   node<id>/node.toml, node.crt, ...  everything that one node needs
+//   shared/node.toml, node.crt, ...    the same for any node; see shared_configuration.h
 class ClusterDirectory {
  public:
   static bool has_manifest(const std::filesystem::path& directory);
@@ -69,6 +70,9 @@ class ClusterDirectory {
   // file has that line already.
   StatusOr<bool> set_config_key(NodeId node, const std::string& key,
                                 const std::string& value) const;
+  // Writes node.crt for `hosts`, node.key, and the public keys and secrets that a node needs.
+  Status write_credentials(const std::filesystem::path& directory, const std::string& common_name,
+                           const std::vector<std::string>& hosts) const;
   // Changes no file until write_manifest().
   void erase_nodes(const std::vector<NodeId>& nodes);
   Status write_manifest() const;
@@ -104,7 +108,8 @@ class ClusterDirectory {
   std::filesystem::path get_node_directory(NodeId node) const;
   internal::NodeManifest make_node_manifest(NodeId node, const NodePlan& plan) const;
   Status write_node_files(const NodePlan& plan, const internal::NodeManifest& node) const;
-  Status write_node_certificate(NodeId node, const std::string& host) const;
+  Status write_certificate(const std::filesystem::path& directory, const std::string& common_name,
+                           std::vector<std::string> hosts) const;
   int get_node_index(NodeId node) const;
 
   std::filesystem::path directory_;

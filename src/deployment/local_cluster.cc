@@ -1,13 +1,11 @@
 #include "deployment/local_cluster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <csignal>
 #include <random>
 
 #include <absl/strings/str_join.h>
 
+#include "config/directory_lock.h"
 #include "config/text_file.h"
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
@@ -29,17 +27,6 @@ constexpr Duration kStopTimeout = 20s;
 // For nodes that were given no CPUs of their own.
 constexpr size_t kMaxSharedCpusPerNode = 4;
 constexpr size_t kLogTailBytes = 1500;
-
-StatusOr<UniqueDescriptor> lock_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) return make_file_error("create", directory, error.value());
-  UniqueDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_open()) return make_file_error("open", directory, errno);
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  return absl::FailedPreconditionError(
-      fmt::format("the cluster in {} is already running", directory.string()));
-}
 
 Status check_ports_free(int first_port) {
   if (first_port + kPortsPerNode > 65536) {

@@ -222,8 +222,8 @@ void Gateway::start_player_session(ClientConnection& connection, const Identity&
       return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
     admission_.on_login_admitted();
   }
-  log_debug("login: player {}, client {:016x}, previous login {}", identity.player,
-            login.client_id(), login.previous_login_id());
+  log_debug("login: player {}, client {:016x}, previous login {}, address {}", identity.player,
+            login.client_id(), login.previous_login_id(), connection.get_client_address());
   ++get_group_member().player_count;
   const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
   Client& client = clients_.at(connection.get_id());

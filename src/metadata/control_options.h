@@ -11,6 +11,8 @@ struct ControlOptions {
   Duration planning_interval = 500ms;
   // The replicas of a node that has been unreachable for this long are rebuilt elsewhere.
   Duration rebuild_delay = 5min;
+  // An ephemeral gateway is removed once no data node has had a link with it for this long.
+  Duration gateway_removal_delay = 30s;
   // Replicas that one node receives at a time.
   size_t max_incoming_moves = 8;
 

@@ -40,6 +40,7 @@ void Controller::submit_change(const internal::ControlRequest& request, ControlC
 void Controller::start_round() {
   if (!metadata_.is_leader()) {
     absence_starts_.clear();
+    gateway_expiry_.forget_absences();
     for (Change& change : std::exchange(changes_, {})) change.on_done(make_not_leader_error());
   }
   const internal::Topology* topology = metadata_.find_proposal_base();
@@ -60,14 +61,17 @@ void Controller::finish_round(const ControlResults& reports) {
   if (changes_.empty()) {
     topology = plan_moves(std::move(topology), status, lost_nodes, options_.max_incoming_moves);
     load_planner_.plan_round(topology, status, loop_.get_time());
+    gateway_expiry_.remove_absent_gateways(topology, status, loop_.get_time());
     return propose_if_changed(std::move(topology),
                               [](const StatusOr<internal::ControlResult>& /*result*/) {});
   }
   Change change = std::move(changes_.front());
   changes_.pop_front();
   StatusOr<internal::Topology> changed = apply_membership_change(topology, status, change.request);
-  log_info("operator: {}: {}", change.request.ShortDebugString(),
-           changed.ok() ? "accepted" : "refused");
+  const bool is_from_gateway =
+      change.request.has_join_gateway() || change.request.has_leave_gateway();
+  log_info("{}: {}: {}", is_from_gateway ? "gateway" : "operator",
+           change.request.ShortDebugString(), changed.ok() ? "accepted" : "refused");
   if (!changed.ok()) return change.on_done(changed.status());
   propose_if_changed(*std::move(changed), std::move(change.on_done));
 }

@@ -7,6 +7,7 @@
 #include "common/timer.h"
 #include "metadata/control_channel.h"
 #include "metadata/control_options.h"
+#include "metadata/gateway_membership.h"
 #include "metadata/load_planner.h"
 #include "metadata/metadata_group.h"
 
@@ -39,6 +40,7 @@ class Controller {
   ControlChannel& channel_;
   const ControlOptions options_;
   LoadPlanner load_planner_{options_};
+  GatewayExpiry gateway_expiry_{options_.gateway_removal_delay};
   bool is_collecting_ = false;
   std::deque<Change> changes_;
   // When each unreachable node was first missed by this leader.

@@ -6,6 +6,7 @@
 #include "cluster/placement.h"
 #include "cluster/topology_format.h"
 #include "metadata/cluster_status.h"
+#include "metadata/gateway_membership.h"
 #include "metadata/target_placement.h"
 #include "model/protocol.h"
 #include "net/address.h"
@@ -188,7 +189,8 @@ Status replace_settings(internal::Topology& topology, const internal::ReplaceSet
 
 bool is_membership_change(const internal::ControlRequest& request) {
   return request.has_add_nodes() || request.has_drain_nodes() || request.has_remove_nodes() ||
-         request.has_set_addresses() || request.has_replace_settings();
+         request.has_set_addresses() || request.has_replace_settings() ||
+         request.has_join_gateway() || request.has_leave_gateway();
 }
 
 StatusOr<internal::Topology> apply_membership_change(internal::Topology topology,
@@ -196,6 +198,12 @@ StatusOr<internal::Topology> apply_membership_change(internal::Topology topology
                                                      const internal::ControlRequest& request) {
   if (request.has_replace_settings()) {
     SUBSPACE_RETURN_IF_ERROR(replace_settings(topology, request.replace_settings()));
+  }
+  if (request.has_join_gateway()) {
+    SUBSPACE_RETURN_IF_ERROR(join_gateway(topology, status, request.join_gateway()));
+  }
+  if (request.has_leave_gateway()) {
+    SUBSPACE_RETURN_IF_ERROR(remove_gateway(topology, NodeId(request.leave_gateway())));
   }
   if (request.has_set_addresses()) {
     SUBSPACE_RETURN_IF_ERROR(set_addresses(topology, request.set_addresses()));

@@ -79,7 +79,7 @@ StatusOr<CertifiedKey> generate_certified_key(std::string_view common_name,
 StatusOr<std::string> format_alternative_names(std::span<const std::string> hosts) {
   std::string names;
   for (const std::string& host : hosts) {
-    if (!is_ip_address(host) && !is_host_name(host)) {
+    if (!is_ip_address(host) && !is_host_name(host.substr(host.starts_with("*.") ? 2 : 0))) {
       return absl::InvalidArgumentError(
           fmt::format("host \"{}\" is neither a host name nor an IP address", host));
     }

@@ -61,6 +61,7 @@ class DatagramConnection final : public Connection,
   size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
   void set_reading_paused(bool is_paused) override;
+  std::string get_client_address() const override { return stream_->get_client_address(); }
   size_t get_loop_index() const override { return stream_->get_loop_index(); }
   bool detach_from_loop() override;
   void attach_to_loop(size_t loop_index) override;

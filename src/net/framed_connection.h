@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/timer.h"
+#include "net/client_address_policy.h"
 #include "net/frame_codec.h"
 #include "net/network.h"
 #include "net/socket_stream.h"
@@ -22,6 +23,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void start_as_server(UniqueDescriptor socket, Callback<void(const Status&)> on_handshake);
   // If `address` is an error, it is passed to on_close().
   void start_as_client(const StatusOr<Address>& address);
+  void set_client_address(ClientAddressPolicy::Lease lease) { client_address_ = std::move(lease); }
   int get_descriptor() const { return stream_->get_descriptor(); }
 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
@@ -34,6 +36,9 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
   size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
+  std::string get_client_address() const override {
+    return client_address_ ? client_address_->format_text() : "";
+  }
   void set_reading_paused(bool is_paused) override;
   size_t get_loop_index() const override { return stream_->get_context().loop_index; }
   bool detach_from_loop() override;
@@ -73,6 +78,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   Timer handshake_timer_;
   // Empty while the connection is detached.
   std::optional<Timer> delivery_timer_;
+  ClientAddressPolicy::Lease client_address_;
 };
 
 }  // namespace subspace

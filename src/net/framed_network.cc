@@ -6,6 +6,7 @@
 #include "common/hash_map.h"
 #include "common/log.h"
 #include "common/task_scope.h"
+#include "net/proxy_header_reader.h"
 
 namespace subspace {
 namespace {
@@ -14,6 +15,7 @@ constexpr int kAcceptBatchSize = 32;
 // Further connections wait in the kernel's backlog.
 constexpr size_t kMaxPendingHandshakes = 8192;
 constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr Duration kRefusalLogInterval = 10s;
 // For the store's 2,048 files, the log, outgoing connections and the HTTP API.
 constexpr rlim_t kReservedDescriptorCount = 2304;
 
@@ -59,14 +61,16 @@ class Acceptor final : private DescriptorHandler {
   void accept_batch() {
     const rlim_t first_reserved_descriptor = get_first_reserved_descriptor();
     for (int count = 0; count < kAcceptBatchSize; ++count) {
-      if (pending_.size() >= kMaxPendingHandshakes) return retry_timer_.start(kAcceptRetryDelay);
-      const int socket =
-          accept4(socket_.descriptor.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (pending_.size() + header_readers_.size() >= kMaxPendingHandshakes)
+        return retry_timer_.start(kAcceptRetryDelay);
+      SocketAddress peer;
+      const int socket = accept4(socket_.descriptor.get(), peer.get_pointer(), &peer.size,
+                                 SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (socket >= 0) {
         UniqueDescriptor accepted(socket);
         if (static_cast<rlim_t>(socket) >= first_reserved_descriptor)
           return pause_accepting(make_socket_error("accept", EMFILE));
-        start_handshake(std::move(accepted));
+        identify_client(std::move(accepted), IpAddress::from_socket_address(peer));
       } else if (errno == EAGAIN) {
         has_logged_failure_ = false;
         break;
@@ -85,9 +89,40 @@ class Acceptor final : private DescriptorHandler {
     retry_timer_.start(kAcceptRetryDelay);
   }
 
-  void start_handshake(UniqueDescriptor socket) {
+  void identify_client(UniqueDescriptor socket, const IpAddress& peer) {
+    const TcpOptions& options = context_->options;
+    if (options.address_policy == nullptr) return start_handshake(std::move(socket), nullptr);
+    if (!options.address_policy->is_proxy(peer)) return admit_client(std::move(socket), peer);
+    const uint64_t id = ++last_id_;
+    auto on_done = [this, id, peer](UniqueDescriptor stream, const StatusOr<ProxyHeader>& header) {
+      header_readers_.erase(id);
+      if (header.ok())
+        return admit_client(std::move(stream), header->client_address.value_or(peer));
+      // A health check may close its connection without a header.
+      if (!absl::IsUnavailable(header.status())) log_refusal(peer, header.status());
+    };
+    header_readers_[id] = std::make_unique<ProxyHeaderReader>(
+        context_->loop, std::move(socket), options.handshake_timeout, std::move(on_done));
+  }
+
+  void admit_client(UniqueDescriptor socket, const IpAddress& client) {
+    auto lease = context_->options.address_policy->admit_connection(client);
+    if (!lease.ok()) return log_refusal(client, lease.status());
+    start_handshake(std::move(socket), *std::move(lease));
+  }
+
+  void log_refusal(const IpAddress& address, const Status& reason) {
+    const MonotonicTime now = context_->loop.get_time();
+    if (now < next_refusal_log_time_) return;
+    next_refusal_log_time_ = now + kRefusalLogInterval;
+    log_warning("listener {}: refused a connection from {}: {}", socket_.address,
+                address.format_text(), std::string(reason.message()));
+  }
+
+  void start_handshake(UniqueDescriptor socket, ClientAddressPolicy::Lease client_address) {
     const uint64_t id = ++last_id_;
     auto& connection = pending_[id] = std::make_unique<FramedConnection>(context_, make_codec_);
+    connection->set_client_address(std::move(client_address));
     connection->start_as_server(std::move(socket),
                                 [this, id](const Status& status) { finish_handshake(id, status); });
   }
@@ -96,14 +131,17 @@ class Acceptor final : private DescriptorHandler {
     std::unique_ptr<Connection> connection = std::move(pending_.at(id));
     pending_.erase(id);
     if (status.ok()) return socket_.on_accept(std::move(connection));
-    log_debug("listener {}: handshake failed: {}", socket_.address, std::string(status.message()));
+    log_debug("listener {}: handshake with {} failed: {}", socket_.address,
+              connection->get_client_address(), std::string(status.message()));
   }
 
   const std::shared_ptr<TransportContext> context_;
   const FrameCodecFactory make_codec_;
   ListeningSocket& socket_;
   HashMap<uint64_t, std::unique_ptr<FramedConnection>> pending_;
+  HashMap<uint64_t, std::unique_ptr<ProxyHeaderReader>> header_readers_;
   uint64_t last_id_ = 0;
+  MonotonicTime next_refusal_log_time_;
   bool has_logged_failure_ = false;
   Timer retry_timer_;
   TaskScope scope_;

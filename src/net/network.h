@@ -69,6 +69,9 @@ class Connection {
   // True while a TCP connect is unanswered. Name resolution and the TLS handshake do not count.
   virtual bool is_connecting() const { return false; }
 
+  // The IP address of an accepted client, which a proxy may have stated. Empty if it is unknown.
+  virtual std::string get_client_address() const { return {}; }
+
   // Backpressure: no on_frame() call is made while paused.
   virtual void set_reading_paused(bool is_paused) = 0;
 

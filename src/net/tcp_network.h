@@ -19,6 +19,8 @@ struct NetworkLoops : std::vector<EpollLoop*> {
   // NOLINTEND(google-explicit-constructor)
 };
 
+class ClientAddressPolicy;
+
 struct TcpOptions {
   // Null selects plain TCP.
   std::shared_ptr<TlsContext> tls;
@@ -33,6 +35,8 @@ struct TcpOptions {
   // Of make_datagram_network(): this many outgoing connections may share a UDP socket, and so a
   // source port. A process with thousands of them then sends and receives in batches.
   size_t connections_per_udp_socket = 1;
+  // Of a listener. Without it, connections have no client address.
+  std::shared_ptr<ClientAddressPolicy> address_policy;
 };
 
 // Frames over TCP, each preceded by its length as 4 big-endian bytes. A listener reports a

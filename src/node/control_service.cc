@@ -176,6 +176,9 @@ internal::NodeReport ControlService::make_report() const {
   for (const GatewayReport& loop : node_.get_gateways().collect_reports())
     add_gateway_report(loop, report);
   if (const DataServices* data = node_.find_data_services()) {
+    for (const NodeId peer : node_.get_context().mesh.get_connected_peers()) {
+      if (is_ephemeral(peer)) report.add_linked_ephemeral_node_ids(peer.value);
+    }
     report.set_slow_reason(data->latency_monitor->get_slow_reason());
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();

@@ -1,5 +1,7 @@
 #include "node/gateway_services.h"
 
+#include <algorithm>
+
 #include "cluster/topology_format.h"
 
 namespace subspace {
@@ -26,7 +28,10 @@ std::vector<std::string> list_client_addresses(const LoopContext& context) {
     has_data_node |= !record.is_gateway_only();
     if (record.is_draining() || is_fenced(topology, record.id())) continue;
     const bool is_avoided = is_stopping && record.machine() == local_record->machine();
-    (is_avoided ? avoided_addresses : addresses).push_back(record.client_address());
+    // The nodes behind a load balancer share its address.
+    auto& list = is_avoided ? avoided_addresses : addresses;
+    if (std::ranges::count(list, record.client_address()) == 0)
+      list.push_back(record.client_address());
   }
   if (!has_data_node) return {};
   return addresses.empty() ? avoided_addresses : addresses;

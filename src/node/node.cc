@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "auth/provider_keys.h"
 #include "cluster/placement.h"
 #include "common/log.h"
 #include "node/replica_readiness.h"
@@ -39,7 +40,9 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
 }
 
 Node::Node(NodeDependencies dependencies, NodeOptions options)
-    : context_(std::move(dependencies), std::move(options)) {}
+    : context_(std::move(dependencies), std::move(options)) {
+  if (is_ephemeral(context_.id)) ephemeral_membership_.emplace(context_, control_.get_channel());
+}
 
 Node::~Node() {
   client_listeners_.clear();
@@ -105,6 +108,7 @@ Status Node::resume_founding(const internal::Topology& founding_topology) {
 
 Status Node::check_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(context_.lifecycle.check_trusts_disk());
+  SUBSPACE_RETURN_IF_ERROR(check_token_keys());
   if (data_services_)
     SUBSPACE_RETURN_IF_ERROR(check_groups_were_founded(context_, *data_services_->replicas));
   for (const GatewayReport& report : gateways_->collect_reports())
@@ -114,6 +118,7 @@ Status Node::check_readiness() const {
 
 Status Node::check_local_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(context_.lifecycle.check_accepts_players());
+  SUBSPACE_RETURN_IF_ERROR(check_token_keys());
   const ShardClient& shards = gateway_services_->shards;
   const bool is_starting = context_.loop.get_time() - services_start_time_ < kShardLossTimeout;
   uint32_t reachable_count = 0;
@@ -131,8 +136,21 @@ Status Node::check_replicas() const {
   return check_replicas_serve(context_, *data_services_->replicas, gateway_services_->shards);
 }
 
+// A gateway that starts during an outage of the identity provider must attract no player.
+Status Node::check_token_keys() const {
+  const auto& provider_keys = context_.tokens.provider_keys;
+  if (!ephemeral_membership_ || !provider_keys || !provider_keys->get_keys()->empty())
+    return absl::OkStatus();
+  return absl::UnavailableError("tokens.jwks_url has not been read yet");
+}
+
 void Node::prepare_shutdown(Task on_done) {
   context_.lifecycle.on_stop_requested();
+  if (ephemeral_membership_) {
+    on_done = [this, on_left = std::move(on_done)]() mutable {
+      ephemeral_membership_->leave_cluster(std::move(on_left));
+    };
+  }
   if (!gateway_services_) return on_done();
   shutdown_ = std::make_unique<GracefulShutdown>(
       context_, *gateways_, data_services_ ? data_services_->replicas.get() : nullptr,

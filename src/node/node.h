@@ -8,6 +8,7 @@
 #include "node/control_service.h"
 #include "node/data_services.h"
 #include "node/disk_watchdog.h"
+#include "node/ephemeral_membership.h"
 #include "node/founding_marker.h"
 #include "node/gateway_loops.h"
 #include "node/graceful_shutdown.h"
@@ -49,7 +50,8 @@ class Node {
   Status check_local_readiness() const;
 
   // Hands over the node's work and writes a checkpoint, so that its exit interrupts nobody and its
-  // next start replays little. Call it once. `on_done` never runs if the disk fails.
+  // next start replays little. An ephemeral gateway leaves the cluster. Call it once. `on_done`
+  // never runs if the disk fails.
   void prepare_shutdown(Task on_done);
 
   NodeContext& get_context() { return context_; }
@@ -67,6 +69,7 @@ class Node {
   Node(NodeDependencies dependencies, NodeOptions options);
 
   Status check_replicas() const;
+  Status check_token_keys() const;
   Status load_incarnations();
   bool has_passed_restart_rule() const;
   void on_topology_changed(const internal::Topology& topology);
@@ -78,6 +81,7 @@ class Node {
   DiskWatchdog disk_watchdog_{context_};
   ControlService control_{*this};
   AddressAnnouncer address_announcer_{context_, control_};
+  std::optional<EphemeralMembership> ephemeral_membership_;
   std::shared_ptr<UniverseRules> rules_;
   uint64_t settings_version_ = 0;
   std::optional<GatewayLoops> gateways_{std::in_place, context_};

@@ -29,7 +29,8 @@ void NodeLifecycle::on_topology(const internal::Topology& topology) {
 NodePhase NodeLifecycle::select_phase(const internal::Topology& topology) const {
   const internal::NodeRecord* record = find_node_record(topology, id_);
   if (record == nullptr) return NodePhase::kUnlisted;
-  if (phase_ == NodePhase::kStopping) return phase_;
+  if (phase_ == NodePhase::kStopping || (is_stop_requested_ && is_ephemeral(id_)))
+    return NodePhase::kStopping;
   const bool is_alone = !record->is_gateway_only() && count_data_nodes(topology) == 1;
   // A node that has had peers in this process has a current disk.
   const bool has_served = phase_ == NodePhase::kServing || phase_ == NodePhase::kDraining;
@@ -40,6 +41,7 @@ NodePhase NodeLifecycle::select_phase(const internal::Topology& topology) const 
 
 // In the other phases, the node has no work to hand over.
 void NodeLifecycle::on_stop_requested() {
+  is_stop_requested_ = true;
   if (phase_ == NodePhase::kServing || phase_ == NodePhase::kDraining)
     enter_phase(NodePhase::kStopping);
 }

@@ -16,7 +16,8 @@ enum class NodePhase {
   kEmpty,
   // It has no topology, and awaits the confirmation of an offer.
   kJoining,
-  // Its topology does not list it: it has yet to be added, or was removed.
+  // Its topology does not list it: it has yet to be added, or was removed. An ephemeral gateway
+  // asks to be listed.
   kUnlisted,
   // It is the only data node on a disk of an earlier release, which may be from before the cluster
   // grew. It awaits a later topology, or a restart with is_sole_data_node.
@@ -54,6 +55,9 @@ class NodeLifecycle {
   Status check_trusts_disk() const;
   Status check_accepts_players() const;
 
+  // Whether an ephemeral gateway should ask to join now.
+  bool may_request_listing() const { return phase_ == NodePhase::kUnlisted && !is_stop_requested_; }
+
  private:
   NodePhase select_phase(const internal::Topology& topology) const;
   void enter_phase(NodePhase phase);
@@ -63,6 +67,7 @@ class NodeLifecycle {
   const bool is_sole_data_node_;
   Callback<void(Status)> on_link_permission_;
   NodePhase phase_ = NodePhase::kEmpty;
+  bool is_stop_requested_ = false;
   // Of kJoining or kReplaced.
   Status phase_reason_;
   Status disk_stall_;

@@ -55,6 +55,8 @@ struct NodeOptions {
   // With mesh.advertised_address, the addresses that the topology should list for this node.
   std::string client_address;
   std::string admin_url;
+  // The label under which an ephemeral gateway joins.
+  std::string machine;
   JoinPolicy join_policy;
   // The operator states that the cluster has never had another data node.
   bool is_sole_data_node = false;

@@ -6,9 +6,11 @@
 
 #include "cluster/placement.h"
 #include "common/log.h"
+#include "config/directory_lock.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
 #include "net/thread_scheduling.h"
+#include "server/key_set_fetcher.h"
 #include "storage/damaged_files.h"
 #include "storage/rocksdb_store.h"
 
@@ -76,6 +78,20 @@ bool has_recovered_replicas(Node& node) {
 
 }  // namespace
 
+StatusOr<UniqueDescriptor> prepare_ephemeral_directory(NodeConfig& config) {
+  const std::filesystem::path directory = config.data_directory / "ephemeral";
+  SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor lock, lock_directory(directory));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;) {
+    if (entry->path().filename() != kKeySetCacheFile)
+      std::filesystem::remove_all(entry->path(), error);
+    if (!error) entry.increment(error);
+  }
+  if (error) return make_file_error("empty", directory, error.value());
+  config.data_directory = directory;
+  return lock;
+}
+
 StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& config,
                                                          FileSystem& files) {
   // An earlier release wrote this file when peers had shown it another history.
@@ -112,8 +128,8 @@ Status check_fixed_keys(const NodeConfig& config, const internal::Topology& topo
     return make_fixed_key_error("gateway_only", config.is_gateway_only, record->is_gateway_only());
   }
   // The default is the host name, which a container changes at each start.
-  if (config.has_explicit_machine && record->machine() != config.machine) {
-    return make_fixed_key_error("machine", quote_toml_string(config.machine),
+  if (config.has_explicit_machine && record->machine() != config.node.machine) {
+    return make_fixed_key_error("machine", quote_toml_string(config.node.machine),
                                 quote_toml_string(record->machine()));
   }
   return absl::OkStatus();

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "net/unique_descriptor.h"
 #include "node/node.h"
 #include "server/node_config.h"
 
@@ -11,6 +12,10 @@
 // it has not recovered from its peers.
 
 namespace subspace {
+
+// Replaces config.data_directory by a subdirectory that holds nothing of an earlier process but the
+// identity provider's keys. Returns its lock, and fails if another process holds that.
+StatusOr<UniqueDescriptor> prepare_ephemeral_directory(NodeConfig& config);
 
 // Fails if the directory belongs to a member with another node_id. A damaged store is replaced only
 // if the other replicas are a majority. Blocks.

@@ -38,7 +38,7 @@ void read_listen_address(TomlReader& table, std::string_view key, const Endpoint
                                    text));
 }
 
-void read_endpoint(TomlReader table, EndpointConfig& endpoint) {
+void read_endpoint(TomlReader table, const std::string& advertised_host, EndpointConfig& endpoint) {
   table.read_path("certificate_file", endpoint.certificate_file);
   table.read_path("private_key_file", endpoint.private_key_file);
   table.read_boolean("behind_tls_proxy", endpoint.is_behind_tls_proxy);
@@ -46,7 +46,9 @@ void read_endpoint(TomlReader table, EndpointConfig& endpoint) {
   if (table.has_key("private_key_file")) table.require_key("certificate_file");
 
   read_listen_address(table, "listen", endpoint, endpoint.listen_address);
-  endpoint.advertised_address = endpoint.listen_address;
+  const uint16_t port = parse_address(endpoint.listen_address).value_or(Address()).port;
+  endpoint.advertised_address =
+      advertised_host.empty() ? endpoint.listen_address : format_address({advertised_host, port});
   const auto advertised = read_address(table, "advertise", endpoint.advertised_address);
   if (advertised && (advertised->host == "0.0.0.0" || advertised->host == "::")) {
     table.add_error("advertise", fmt::format("must be an address that others can reach, not \"{}\"",
@@ -54,8 +56,26 @@ void read_endpoint(TomlReader table, EndpointConfig& endpoint) {
   }
 }
 
+void read_client_address_keys(TomlReader& table, ClientAddressOptions& options) {
+  table.read_integer("max_connections_per_address", options.max_connections_per_address, 1,
+                     1'000'000);
+  std::vector<std::string> texts;
+  table.read_strings("proxy_protocol_from", texts);
+  for (const std::string& text : texts) {
+    const StatusOr<IpNetwork> network = IpNetwork::parse(text);
+    if (network.ok()) {
+      options.proxy_networks.push_back(*network);
+    } else {
+      table.add_error("proxy_protocol_from",
+                      fmt::format("has {}, which {}", quote_toml_string(text),
+                                  std::string(network.status().message())));
+    }
+  }
+}
+
 void read_client_table(TomlReader table, NodeConfig& config) {
-  read_endpoint(table, config.client);
+  read_endpoint(table, config.advertised_host, config.client);
+  read_client_address_keys(table, config.client_addresses);
   config.node.client_address = config.client.advertised_address;
   if (table.has_key("websocket_listen")) {
     read_listen_address(table, "websocket_listen", config.client, config.websocket_address);
@@ -69,7 +89,7 @@ void read_client_table(TomlReader table, NodeConfig& config) {
 }
 
 void read_peer_table(TomlReader table, NodeConfig& config) {
-  read_endpoint(table, config.peer);
+  read_endpoint(table, config.advertised_host, config.peer);
   table.read_path("ca_file", config.peer.ca_file);
   if (config.peer.has_tls()) table.require_key("ca_file");
   if (table.has_key("ca_file")) table.require_key("certificate_file");
@@ -82,6 +102,9 @@ void read_peer_table(TomlReader table, NodeConfig& config) {
                     fmt::format("has {}, which is not host:port", quote_toml_string(seed)));
   }
 
+  if (config.node.mesh.local_node == NodeId() && config.node.mesh.seed_addresses.empty())
+    table.add_error("seeds", "is required for a gateway-only node without node_id");
+
   TomlReader overrides = table.get_table("address_overrides");
   for (const std::string& key : overrides.list_keys()) {
     NodeId peer;
@@ -91,7 +114,7 @@ void read_peer_table(TomlReader table, NodeConfig& config) {
 }
 
 void read_admin_table(TomlReader table, NodeConfig& config) {
-  read_endpoint(std::move(table), config.admin);
+  read_endpoint(std::move(table), config.advertised_host, config.admin);
   const bool is_https = config.admin.has_tls() || config.admin.is_behind_tls_proxy;
   config.node.admin_url = (is_https ? "https://" : "http://") + config.admin.advertised_address;
 }
@@ -106,6 +129,7 @@ void read_replication_table(TomlReader table, NodeOptions& options) {
   table.read_duration("slow_disk_timeout_ms", replication.slow_disk_timeout, 1ms, 10ms);
   table.read_duration("checkpoint_interval_s", replication.checkpoint_interval, 1s, 100ms);
   table.read_duration("rebuild_delay_s", options.control.rebuild_delay, 1s, 1s);
+  table.read_duration("gateway_removal_delay_s", options.control.gateway_removal_delay, 1s, 1s);
   // Configurations of earlier releases may have this key.
   Duration unused_delay{};
   table.read_duration("sole_start_delay_s", unused_delay, 1s);
@@ -176,6 +200,13 @@ void read_cluster_name(TomlReader& table, std::string& name) {
                               quote_toml_string(name), kMaxNameBytes));
 }
 
+void read_advertised_host(TomlReader& table, std::string& host) {
+  table.read_string("advertise_host", host);
+  if (!table.has_key("advertise_host") || is_host_name(host) || is_ip_address(host)) return;
+  table.add_error("advertise_host", quote_toml_string(host) +
+                                        " must be a host name or an IP address, without a port");
+}
+
 void read_log_format(TomlReader& table, LogFormat& format) {
   std::string name = "text";
   table.read_string("log_format", name);
@@ -215,16 +246,17 @@ bool NodeConfig::is_local() const {
 }
 
 StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
-  SUBSPACE_ASSIGN_OR_RETURN(TomlReader root,
-                            TomlReader::parse_with_overrides(source.file, source.overrides));
-  NodeConfig config{.machine = get_host_name()};
-  root.require_key("node_id");
-  root.require_key("data_directory");
-  root.read_integer("node_id", config.node.mesh.local_node.value, 1);
-  root.read_path("data_directory", config.data_directory);
-  root.read_string("machine", config.machine);
-  config.has_explicit_machine = root.has_key("machine");
+  SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, TomlReader::parse_with_overrides(
+                                                 source.file, source.overrides, source.variables));
+  NodeConfig config;
+  config.node.machine = get_host_name();
   root.read_boolean("gateway_only", config.is_gateway_only);
+  if (!config.is_gateway_only) root.require_key("node_id");
+  root.require_key("data_directory");
+  root.read_integer("node_id", config.node.mesh.local_node.value, 1, kFirstEphemeralNodeId - 1);
+  root.read_path("data_directory", config.data_directory);
+  root.read_string("machine", config.node.machine);
+  config.has_explicit_machine = root.has_key("machine");
   root.read_boolean("is_sole_data_node", config.node.is_sole_data_node);
   root.read_integers("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   root.read_integer("loop_cpu_index", config.loop_cpu_index, 0, CPU_SETSIZE - 1);
@@ -232,6 +264,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_integer("gateway_loop_count", config.gateway_loop_count, 0, kMaxGatewayLoopCount);
   root.read_string("tls_groups", config.tls_groups);
   read_cluster_name(root, config.node.join_policy.cluster_name);
+  read_advertised_host(root, config.advertised_host);
   read_log_format(root, config.log_format);
   read_log_level(root, config.log_level);
   read_buffer_memory(root, config.node);
@@ -243,8 +276,12 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   config.object_store =
       read_object_store_table(root.get_table("object_store"), config.node.history.tiering);
   read_replication_table(root.get_table("replication"), config.node);
-  SUBSPACE_RETURN_IF_ERROR(root.finish());
   config.node.join_policy.joins_any_cluster = config.is_local();
+  if (config.node.mesh.local_node == NodeId() && !config.is_local() &&
+      config.node.join_policy.cluster_name.empty()) {
+    root.add_error("cluster_name", "is required for a gateway-only node without node_id");
+  }
+  SUBSPACE_RETURN_IF_ERROR(root.finish());
   return config;
 }
 

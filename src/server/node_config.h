@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/log.h"
+#include "net/client_address_policy.h"
 #include "node/node_options.h"
 #include "object_store/s3_config.h"
 #include "server/log_writer.h"
@@ -31,9 +32,8 @@ struct NodeConfig {
   // Whether only programs on this machine can reach the node.
   bool is_local() const;
 
-  // Without its boot id.
+  // Without its boot id. The node id is zero for an ephemeral gateway, until it has drawn one.
   NodeOptions node;
-  std::string machine;
   bool has_explicit_machine = false;
   bool is_gateway_only = false;
   std::filesystem::path data_directory;
@@ -53,6 +53,9 @@ struct NodeConfig {
   EndpointConfig admin{.listen_address = "127.0.0.1:7402"};
   // Empty for no WebSocket listener. It shares the client endpoint's certificate.
   std::string websocket_address;
+  ClientAddressOptions client_addresses;
+  // The default host of the advertised addresses. Empty selects that of each listener.
+  std::string advertised_host;
   bool offers_datagrams = true;
   std::string tls_groups = "X25519:P-256";
   double overload_utilization = 0.75;
@@ -73,6 +76,8 @@ struct NodeConfigSource {
   std::filesystem::path file;
   // Each is "dotted.key=value".
   std::vector<std::string> overrides;
+  // From list_override_variables(). They override the file, but not `overrides`.
+  std::vector<std::string> variables;
 };
 
 std::string get_host_name();

@@ -150,6 +150,10 @@ class NodeProcess final : private DescriptorHandler {
   Status run() {
     SUBSPACE_RETURN_IF_ERROR(start_exit_timer_on_signal());
     SUBSPACE_RETURN_IF_ERROR(credentials_.load_files(config_));
+    if (config_.node.mesh.local_node == NodeId()) {
+      config_.node.mesh.local_node = make_ephemeral_node_id(loop_.generate_random());
+      SUBSPACE_ASSIGN_OR_RETURN(directory_lock_, prepare_ephemeral_directory(config_));
+    }
     SUBSPACE_RETURN_IF_ERROR(add_damage_remedies(config_, open_node()));
     if (const auto& keys = credentials_.tokens.provider_keys)
       key_fetcher_.emplace(loop_, config_, *keys);
@@ -159,7 +163,9 @@ class NodeProcess final : private DescriptorHandler {
     log_info("node {}: clients on {}, peers on {}, HTTP API on {}", config_.node.mesh.local_node,
              config_.client.listen_address, config_.peer.listen_address,
              config_.admin.listen_address);
-    if (node_->find_topology() == nullptr) {
+    if (is_ephemeral(config_.node.mesh.local_node)) {
+      log_info("joining as an ephemeral gateway, once a node of peer.seeds is in a cluster");
+    } else if (node_->find_topology() == nullptr) {
       log_info("waiting for `subspace cluster init`, `subspace cluster add` or a peer");
     }
     SUBSPACE_RETURN_IF_ERROR(schedule_threads());
@@ -268,7 +274,10 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   Status listen_for_clients() {
-    const TcpOptions options{.tls = credentials_.client_tls, .max_receive_bytes = kLongFrameBytes};
+    const TcpOptions options{
+        .tls = credentials_.client_tls,
+        .max_receive_bytes = kLongFrameBytes,
+        .address_policy = std::make_shared<ClientAddressPolicy>(config_.client_addresses)};
     SUBSPACE_RETURN_IF_ERROR(node_->listen_for_clients(
         *make_datagram_network(client_loops_, options, config_.offers_datagrams),
         config_.client.listen_address));
@@ -280,7 +289,7 @@ class NodeProcess final : private DescriptorHandler {
   internal::NodeRecord make_record() const {
     internal::NodeRecord record;
     record.set_id(config_.node.mesh.local_node.value);
-    record.set_machine(config_.machine);
+    record.set_machine(config_.node.machine);
     record.set_peer_address(config_.peer.advertised_address);
     record.set_client_address(config_.client.advertised_address);
     record.set_admin_url(config_.node.admin_url);
@@ -344,6 +353,7 @@ class NodeProcess final : private DescriptorHandler {
   bool is_shutting_down_ = false;
   Status exit_status_;
   Credentials credentials_;
+  UniqueDescriptor directory_lock_;
   // The loop's destructor finishes background work, which uses these two.
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<KeyValueStore> store_;

@@ -89,7 +89,9 @@ TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
               FailsWith("unknown key \"shards\""));
   EXPECT_THAT(run_program({"cluster", "init", cluster, "--setting", "shard_count=3"}).value(),
               HasSubstr("rack \"3\""));
-  EXPECT_THAT(run_program({"cluster", "init", cluster}).status(), FailsWith("already belongs"));
+  SUBSPACE_EXPECT_OK(run_program({"cluster", "init", cluster}).status());
+  EXPECT_THAT(run_program({"cluster", "init", cluster, "--setting", "shard_count=4"}).status(),
+              FailsWith("already belongs"));
 
   // TLS verifies the DNS name, which is none of the three hosts.
   const ClusterDirectory directory = ClusterDirectory::open(get_path("hosts")).value();

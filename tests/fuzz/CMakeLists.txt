@@ -28,6 +28,7 @@ subspace_add_fuzzer(snapshot subspace_replication replication/snapshot_format.cc
 target_link_libraries(snapshot_fuzzer PRIVATE subspace_test_support)
 subspace_add_fuzzer(chunk subspace_history history/codec/byte_patch.cc history/codec/chunk.cc
   history/codec/field_coder.cc history/codec/motion_prediction.cc)
+subspace_add_fuzzer(proxy_header subspace_net net/ip_address.cc net/proxy_header.cc)
 subspace_add_fuzzer(tls_record subspace_net net/tls_record_cipher.cc net/tls_session.cc)
 subspace_add_fuzzer(datagram subspace_net net/datagram_connection.cc net/datagram_dispatcher.cc
   net/datagram_negotiation.cc net/datagram_path.cc)

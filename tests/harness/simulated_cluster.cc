@@ -51,6 +51,19 @@ Status SimulatedCluster::wait_until_ready(Duration timeout) {
 }
 
 NodeId SimulatedCluster::create_node(const std::string& machine_label, bool is_gateway_only) {
+  SUBSPACE_CHECK(open_node(add_member(machine_label, is_gateway_only)).ok());
+  return NodeId(members_.size());
+}
+
+NodeId SimulatedCluster::create_ephemeral_gateway() {
+  Member& member = add_member({}, /*is_gateway_only=*/true);
+  member.is_ephemeral = true;
+  SUBSPACE_CHECK(open_node(member).ok());
+  return NodeId(members_.size());
+}
+
+SimulatedCluster::Member& SimulatedCluster::add_member(const std::string& machine_label,
+                                                       bool is_gateway_only) {
   const NodeId id(members_.size() + 1);
   const std::string host_name = fmt::format("node{}", id);
   Member& member = members_.emplace_back(simulation_, host_name, options_.loop);
@@ -59,8 +72,7 @@ NodeId SimulatedCluster::create_node(const std::string& machine_label, bool is_g
   member.record.set_client_address(host_name + ":7400");
   assign_peer_name(member, fmt::format("peer{}", id));
   member.record.set_is_gateway_only(is_gateway_only);
-  SUBSPACE_CHECK(open_node(member).ok());
-  return id;
+  return member;
 }
 
 StatusOr<internal::ControlResult> SimulatedCluster::execute_request(
@@ -158,6 +170,11 @@ Status SimulatedCluster::open_node(Member& member) {
     for (const Member& seed : members_) {
       options.mesh.seed_addresses.push_back(seed.machine.get_host_name() + ":7401");
     }
+  }
+  if (member.is_ephemeral) {
+    options.mesh.local_node = make_ephemeral_node_id(machine.get_loop().generate_random());
+    options.mesh.seed_addresses = {members_.front().record.peer_address()};
+    options.machine = member.record.machine();
   }
   member.record.set_founding_boot_id(options.mesh.boot_id);
   member.fatal_error = absl::OkStatus();

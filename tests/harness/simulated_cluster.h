@@ -56,6 +56,10 @@ class SimulatedCluster {
   // Starts a node with the next id, which no topology lists yet.
   NodeId create_node(const std::string& machine_label = {}, bool is_gateway_only = false);
 
+  // Starts an ephemeral gateway whose seed is node 1. The result serves only as this object's
+  // handle, because each process draws its own id.
+  NodeId create_ephemeral_gateway();
+
   // These run the simulation until they are answered, by `node` or else the first running member,
   // and retry for a while after kUnavailable.
   StatusOr<internal::ControlResult> execute_request(const internal::ControlRequest& request,
@@ -109,6 +113,7 @@ class SimulatedCluster {
     internal::NodeRecord record;
     std::string peer_name;
     bool has_moved = false;
+    bool is_ephemeral = false;
     Status fatal_error;
     // One for each process so far.
     std::deque<SimulatedObjectStore> object_stores;
@@ -116,6 +121,7 @@ class SimulatedCluster {
   };
 
   Member& get_member(NodeId id) { return members_.at(id.value - 1); }
+  Member& add_member(const std::string& machine_label, bool is_gateway_only);
   Status open_node(Member& member);
   void assign_peer_name(Member& member, const std::string& name);
   Node* find_running_member();

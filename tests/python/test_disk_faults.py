@@ -121,7 +121,10 @@ def test_repeated_init_finishes_an_interrupted_one(hosts, topology_count):
     assert "other settings" in hosts.get_error("cluster", "init", "--setting", "shard_count=4")
     hosts.found_cluster()
     wait_until(hosts.is_healthy)
-    assert "already belongs" in hosts.get_error(*command[1:])
+    cluster_id = hosts.fetch_json("/v1/node")["cluster_id"]
+    hosts.found_cluster()
+    assert hosts.fetch_json("/v1/node")["cluster_id"] == cluster_id
+    assert "already belongs" in hosts.get_error("cluster", "init", "--setting", "shard_count=4")
 
 
 def test_init_does_not_hide_lost_disks(hosts):

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import re
 import subprocess
 import tempfile
 import time
@@ -18,6 +19,11 @@ def add_deployment_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--program-directory", type=Path, default=Path("build/release/bin"))
     parser.add_argument("--nodes-per-machine", type=int, default=1)
     parser.add_argument("--first-port", type=int, default=7400)
+
+
+def parse_cpus(text: str) -> list[int]:
+    first, _, last = text.partition("-")
+    return list(range(int(first), int(last or first) + 1))
 
 
 def wait_until(condition: Callable[[], bool], timeout_s: float = 600) -> None:
@@ -64,10 +70,14 @@ class Deployment:
         except OSError:
             return False
 
+    def list_overrides(self, node: Json) -> list[str]:
+        return []
+
     def start_nodes(self, nodes: list[Json]) -> None:
         for node in nodes:
             command = [self.arguments.program_directory / "subspace", "node",
-                       "--exit-on-stdin-close", "--config", node["config_file"]]
+                       "--exit-on-stdin-close", "--config", node["config_file"],
+                       *(f"--set={override}" for override in self.list_overrides(node))]
             with open(self.directory / f"node{node['id']}.log", "ab") as log:
                 self.processes[node["id"]] = subprocess.Popen(
                     command, stdin=subprocess.PIPE, stderr=log)
@@ -77,6 +87,13 @@ class Deployment:
             self.processes[node["id"]].kill()
         for node in nodes:
             self.processes.pop(node["id"]).communicate()
+
+    def stop_nodes(self, nodes: list[Json]) -> None:
+        for node in nodes:
+            self.processes[node["id"]].terminate()
+        for node in nodes:
+            self.processes[node["id"]].wait()
+        self.kill_nodes(nodes)
 
     def list_running_nodes(self) -> list[Json]:
         return [node for node in self.manifest["nodes"] if node["id"] in self.processes]
@@ -106,25 +123,47 @@ class Deployment:
         return (ready_ids == self.processes.keys() and status["is_balanced"]
                 and status["under_replicated_group_count"] == 0)
 
-    def make_bench_command(self, scenario: str, *options: object) -> list[str]:
+    def make_bench_command(self, scenario: str | Path, *options: object,
+                           is_checked: bool = False) -> list[str]:
+        """`scenario` is a name in scenarios/, or a path."""
         addresses = ",".join(node["client_address"] for node in self.list_running_nodes())
         return list(map(str, [
             self.arguments.program_directory / "subspace-bench", "run",
-            SCENARIO_DIRECTORY / f"{scenario}.toml", "--connect", addresses, "--no-check",
+            scenario if isinstance(scenario, Path) else SCENARIO_DIRECTORY / f"{scenario}.toml",
+            "--connect", addresses, *([] if is_checked else ["--no-check"]),
             "--token-key", self.manifest["token_key_file"],
-            "--operator-key", self.manifest["operator_key_file"],
+            "--operator-key", self.manifest.get("operator_key_file", self.manifest["token_key_file"]),
             "--ca", self.manifest["ca_certificate_file"], *options]))
 
 
 @contextlib.contextmanager
-def deploy_nodes(arguments: argparse.Namespace) -> Iterator[Deployment]:
+def deploy_nodes(arguments: argparse.Namespace,
+                 kind: type[Deployment] = Deployment) -> Iterator[Deployment]:
     """Starts the nodes of three machines, which are in no cluster yet."""
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
-        deployment = Deployment(arguments, Path(directory))
+        deployment = kind(arguments, Path(directory))
         try:
             yield deployment
         finally:
             deployment.kill_nodes(deployment.list_running_nodes())
+
+
+@contextlib.contextmanager
+def run_load(command: list[str]) -> Iterator[subprocess.Popen[str]]:
+    """Runs the benchmark, and enters when its measurement starts."""
+    with subprocess.Popen(["stdbuf", "-oL", *command], stdout=subprocess.PIPE, text=True) as bench:
+        try:
+            assert bench.stdout is not None
+            for line in bench.stdout:
+                print(line, end="", flush=True)
+                if not re.match(r" *\d+ s:", line):
+                    continue
+                yield bench
+                print(bench.communicate()[0], end="", flush=True)
+                return
+            raise RuntimeError(f"subspace-bench exited with {bench.wait()} before its measurement")
+        finally:
+            bench.terminate()
 
 
 @contextlib.contextmanager

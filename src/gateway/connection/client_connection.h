@@ -34,6 +34,9 @@ class ClientConnection final : private ConnectionHandler,
 
   uint64_t get_id() const { return id_; }
   bool is_open() const { return transport_ != nullptr; }
+  std::string get_client_address() const {
+    return is_open() ? transport_->get_client_address() : "";
+  }
   bool is_logged_in() const { return is_logged_in_; }
   bool is_awaiting_answer() const { return !is_logged_in_ || session_->get_unanswered_count() > 0; }
   // Requires a session.

@@ -34,6 +34,7 @@ void GatewayPool::set_members(std::vector<Member> members) {
 void GatewayPool::set_topology(const internal::Topology& topology) {
   std::vector<Member> members;
   other_nodes_.clear();
+  machines_by_node_.clear();
   for (const internal::NodeRecord& record : topology.nodes()) {
     const NodeId node(record.id());
     machines_by_node_[node] = record.machine();
@@ -87,10 +88,12 @@ bool GatewayPool::serves(const Affinity& affinity) const {
 std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) const {
   std::optional<NodeId> standby;
   double highest_rank = 0;
+  const auto machine = machines_by_node_.find(current);
   for (const Member& member : members_) {
     const double rank = compute_score(key, member);
     if (member.is_ready && rank > highest_rank &&
-        machines_by_node_.at(member.node) != machines_by_node_.at(current)) {
+        (machine == machines_by_node_.end() ||
+         machines_by_node_.at(member.node) != machine->second)) {
       standby = member.node;
       highest_rank = rank;
     }

@@ -44,10 +44,39 @@ TEST(NodeConfig, RejectsInconsistentKeys) {
       {{"admin.listen=localhost"}, "must be host:port"},
       {{"peer.address_overrides.two=127.0.0.1:1"}, "two is not a node id"},
       {{"log_level=verbose"}, "log_level \"verbose\" must be"},
+      {{"node_id=4000000000"}, "node_id 4000000000 is outside"},
+      {{"advertise_host=a:1"}, "must be a host name"},
+      {{"client.proxy_protocol_from=['10.0.0.0/33']"}, "needs a prefix length from 0 to 32"},
       {{"node_id=0"}, "node_id 0 is outside"}};
   for (const auto& [overrides, expected] : cases) {
     EXPECT_THAT(load_config(overrides).status(), FailsWith(expected));
   }
+}
+
+TEST(NodeConfig, VariablesSetAnyKeyAndYieldToFlags) {
+  NodeConfigSource source{
+      .overrides = {"data_directory=data", "tokens.key_files=['token.key']", "machine=flag"},
+      .variables = {"SUBSPACE__NODE_ID=7", "SUBSPACE__MACHINE=variable",
+                    "SUBSPACE__ADVERTISE_HOST=fd00::7", "SUBSPACE__CLIENT__ADVERTISE=play:443"}};
+  const NodeConfig config = load_node_config(source).value();
+  EXPECT_EQ(config.node.mesh.local_node, NodeId(7));
+  EXPECT_EQ(config.node.machine, "flag");
+  EXPECT_EQ(config.peer.advertised_address, "[fd00::7]:7401");
+  EXPECT_EQ(config.client.advertised_address, "play:443");
+  source.variables.emplace_back("SUBSPACE__PEER__SEED=a:1");
+  EXPECT_THAT(load_node_config(source).status(),
+              FailsWith("environment variable SUBSPACE__PEER__SEED: unknown key \"peer.seed\""));
+}
+
+TEST(NodeConfig, OnlyAGatewayWithSeedsNeedsNoId) {
+  NodeConfigSource source{.overrides = {"data_directory=data", "tokens.key_files=['token.key']"}};
+  EXPECT_THAT(load_node_config(source).status(), FailsWith("node_id is required"));
+  source.overrides.emplace_back("gateway_only=true");
+  EXPECT_THAT(load_node_config(source).status(), FailsWith("peer.seeds is required"));
+  source.overrides.emplace_back("peer.seeds=['data:7401']");
+  SUBSPACE_EXPECT_OK(load_node_config(source).status());
+  source.overrides.emplace_back("advertise_host=192.0.2.1");
+  EXPECT_THAT(load_node_config(source).status(), FailsWith("cluster_name is required"));
 }
 
 TEST(Credentials, FailedReloadChangesNothing) {
