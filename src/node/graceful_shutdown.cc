@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kStepInterval = 20ms;
 constexpr Duration kTransferTimeout = 1s;
 // Gateways reopen their scenes on other replicas before the players' landings add to that load.
-constexpr Duration kFeedMoveTime = 1s;
+// Gateway-only nodes that stop together learn of that from the pool's loads, and so send each other
+// no player.
+constexpr Duration kSettlingTime = 1s;
 // A move costs its target about 1.5 ms. If one of four machines stops, 200 players a second from
 // each of its nodes take a tenth of the other loops.
 constexpr size_t kMinPlayersPerStep = 4;
@@ -43,7 +45,7 @@ GracefulShutdown::GracefulShutdown(NodeContext& node, GatewayLoops& gateways, Re
   if (replicas != nullptr) {
     enter_phase(Phase::kLeaderships, kTransferTimeout);
   } else {
-    enter_phase(Phase::kPlayers, kPlayerTimeout);
+    enter_phase(Phase::kSettling, kSettlingTime);
   }
   timer_.start_periodic(kStepInterval);
 }
@@ -54,8 +56,8 @@ void GracefulShutdown::advance_phase() {
     case Phase::kLeaderships:
       if ((transfer_leaderships() || awaits_suspension()) && !is_overdue) return;
       release_feeds();
-      return enter_phase(Phase::kFeeds, kFeedMoveTime);
-    case Phase::kFeeds:
+      return enter_phase(Phase::kSettling, kSettlingTime);
+    case Phase::kSettling:
       if (can_hand_over_players() && !is_overdue) return;
       return enter_phase(Phase::kPlayers, kPlayerTimeout);
     case Phase::kPlayers:

@@ -17,7 +17,7 @@ class GracefulShutdown {
   GracefulShutdown(NodeContext& node, GatewayLoops& gateways, ReplicaHost* replicas, Task on_done);
 
  private:
-  enum class Phase { kLeaderships, kFeeds, kPlayers };
+  enum class Phase { kLeaderships, kSettling, kPlayers };
 
   void advance_phase();
   void enter_phase(Phase phase, Duration timeout);
