@@ -159,7 +159,8 @@ Status share_configuration(const ShareArguments& arguments) {
       const std::filesystem::path directory,
       write_shared_configuration(arguments.directory, arguments.configuration));
   fmt::print(
-      "Wrote {}. Give it to every node; docs/orchestrators.md lists the variables of each.\n",
+      "Wrote {}, and kept any earlier node.toml there.\n"
+      "Give that directory to every node; docs/orchestrators.md lists the variables of each.\n",
       directory.string());
   return absl::OkStatus();
 }

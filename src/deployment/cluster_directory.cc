@@ -100,6 +100,20 @@ std::string format_config(const NodePlan& plan, const internal::NodeManifest& no
       fmt::arg("admin_tls", url.starts_with("https") ? kCertificateKeys : ""));
 }
 
+StatusOr<bool> set_file_key(const std::filesystem::path& file, const std::string& key,
+                            const std::string& value) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
+  std::vector<std::string> lines = absl::StrSplit(text, '\n');
+  const std::string new_line = fmt::format("{} = {}", key, value);
+  if (std::ranges::count(lines, new_line) != 0) return false;
+  std::erase_if(lines, [&](const std::string& line) {
+    return line.starts_with(key + " =") || line.starts_with(key + '=');
+  });
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(file, fmt::format("{}\n{}", new_line, fmt::join(lines, "\n"))));
+  return true;
+}
+
 // The part of an address before its port, such as "[::1]:".
 std::string format_host_prefix(const std::string& host) {
   const std::string address = format_address({host});
@@ -321,6 +335,8 @@ Status ClusterDirectory::set_cluster_name(const std::string& name) {
     SUBSPACE_RETURN_IF_ERROR(
         set_config_key(NodeId(node.id()), "cluster_name", quote_toml_string(name)).status());
   }
+  if (const auto file = get_shared_directory() / kConfigFile; has_file(file))
+    SUBSPACE_RETURN_IF_ERROR(set_file_key(file, "cluster_name", quote_toml_string(name)).status());
   manifest_.set_cluster_name(name);
   return record_name_use(false);
 }
@@ -332,17 +348,7 @@ Status ClusterDirectory::record_name_use(bool is_used) {
 
 StatusOr<bool> ClusterDirectory::set_config_key(NodeId node, const std::string& key,
                                                 const std::string& value) const {
-  const std::string& file = get_node(node).config_file();
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
-  std::vector<std::string> lines = absl::StrSplit(text, '\n');
-  const std::string new_line = fmt::format("{} = {}", key, value);
-  if (std::ranges::count(lines, new_line) != 0) return false;
-  std::erase_if(lines, [&](const std::string& line) {
-    return line.starts_with(key + " =") || line.starts_with(key + '=');
-  });
-  SUBSPACE_RETURN_IF_ERROR(
-      write_text_file(file, fmt::format("{}\n{}", new_line, fmt::join(lines, "\n"))));
-  return true;
+  return set_file_key(get_node(node).config_file(), key, value);
 }
 
 bool ClusterDirectory::is_sole_data_node(NodeId node) const {

@@ -85,6 +85,7 @@ class ClusterDirectory {
 
   const internal::ClusterManifest& get_manifest() const { return manifest_; }
   std::filesystem::path get_manifest_file() const;
+  std::filesystem::path get_shared_directory() const { return directory_ / "shared"; }
   // client_address, websocket_address, peer_address, admin_url, data_directory and config_file.
   const internal::NodeManifest& get_node(NodeId node) const;
   std::filesystem::path get_log_file(NodeId node) const;

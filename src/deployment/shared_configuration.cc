@@ -65,6 +65,11 @@ StatusOr<std::filesystem::path> write_shared_configuration(
           ? ClusterDirectory::open(cluster_directory)
           : ClusterDirectory::create(cluster_directory, /*has_client_tls=*/true));
   const internal::ClusterManifest& manifest = cluster.get_manifest();
+  if (!manifest.has_client_tls()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster in {} was created with --no-tls, but shared nodes use TLS",
+                    cluster_directory.string()));
+  }
   if (manifest.cluster_name().empty()) {
     if (!manifest.nodes().empty()) {
       return absl::FailedPreconditionError(
@@ -73,7 +78,7 @@ StatusOr<std::filesystem::path> write_shared_configuration(
     }
     SUBSPACE_RETURN_IF_ERROR(cluster.set_cluster_name(generate_cluster_name()));
   }
-  const std::filesystem::path directory = cluster.get_manifest_file().replace_filename("shared");
+  const std::filesystem::path directory = cluster.get_shared_directory();
   SUBSPACE_RETURN_IF_ERROR(cluster.write_credentials(directory, "subspace node", hosts));
   if (read_text_file(directory / "node.toml").ok()) return directory;
   SUBSPACE_RETURN_IF_ERROR(write_text_file(

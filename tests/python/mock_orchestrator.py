@@ -39,7 +39,8 @@ def read_instruction(name: str) -> list[str]:
 
 def load_pod_spec(workload: str) -> Json:
     documents = yaml.safe_load_all((MANIFEST_DIRECTORY / f"{workload}.yaml").read_text())
-    return next(item for item in documents if "template" in item["spec"])["spec"]["template"]["spec"]
+    return next(item["spec"]["template"]["spec"] for item in documents
+                if "template" in item["spec"])
 
 
 class Pod:
@@ -73,7 +74,8 @@ class Pod:
         cpu_count = int(self.container.get("resources", {}).get("limits", {}).get("cpu", 1))
         with open(self.log_file, "ab") as log:
             self.process = subprocess.Popen(
-                ["ip", "netns", "exec", self.link, "taskset", "-c", orchestrator.take_cpus(cpu_count),
+                ["ip", "netns", "exec", self.link,
+                 "taskset", "-c", orchestrator.take_cpus(cpu_count),
                  "unshare", "--uts", "--mount", "--pid", "--fork", "sh", "-ec", "\n".join(script)],
                 env=self.make_environment() | variables, stdout=log, stderr=log)
 

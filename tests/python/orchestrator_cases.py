@@ -42,7 +42,7 @@ class Universe(Orchestrator):
 
     def get_status(self) -> Json:
         return json.loads(self.run_command(
-            "cluster", "status", "--json", "--url", "https://data.subspace.svc:7402"))
+            "cluster", "status", "--json", "--url", "https://data-1.data.subspace.svc:7402"))
 
     def list_gateway_ids(self) -> set[int]:
         return {node["record"]["id"] for node in self.get_status()["nodes"]
@@ -168,3 +168,17 @@ async def test_data_pods_return_at_new_addresses(universe: Universe) -> None:
         assert universe.run_init_job() == 0
 
     await universe.run_under_load(restart_pods)
+
+
+async def test_data_pod_is_added_by_its_name(universe: Universe) -> None:
+    def add_pod() -> None:
+        pod = universe.start_data_pod(4)
+        wait_until(lambda: pod.passes_probe("startupProbe"), timeout_s=60)
+        # Its seed name also resolves to the new node, which is in no cluster.
+        universe.start_gateways(range(1, 3))
+        wait_until(lambda: len(universe.list_gateway_ids()) == 3, timeout_s=60)
+        universe.run_command("cluster", "add", "https://data-4.data.subspace.svc:7402",
+                             "--url", "https://data-1.data.subspace.svc:7402")
+        universe.wait_for_pods()
+
+    await universe.run_under_load(add_pod)

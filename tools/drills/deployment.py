@@ -132,7 +132,8 @@ class Deployment:
             scenario if isinstance(scenario, Path) else SCENARIO_DIRECTORY / f"{scenario}.toml",
             "--connect", addresses, *([] if is_checked else ["--no-check"]),
             "--token-key", self.manifest["token_key_file"],
-            "--operator-key", self.manifest.get("operator_key_file", self.manifest["token_key_file"]),
+            "--operator-key",
+            self.manifest.get("operator_key_file", self.manifest["token_key_file"]),
             "--ca", self.manifest["ca_certificate_file"], *options]))
 
 

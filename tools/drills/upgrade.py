@@ -29,7 +29,7 @@ def upgrade_nodes(cluster: Deployment, new_token: str) -> None:
     cluster.token = new_token
     with time_step("from their start until all are ready"):
         cluster.start_nodes(nodes)
-        wait_until(cluster.is_healthy)
+        wait_until(cluster.is_healthy, timeout_s=cluster.arguments.duration)
     for share in (0.5, 0.9, 0.99, 0.999):
         wait_until(lambda: count_players(cluster) >= share * player_count, timeout_s=120)
         print(f"{share:.1%} of {player_count} players are connected "
