@@ -106,7 +106,7 @@ Status ChunkDecoder::decode_segment(std::string_view segment) {
   BitReader bits(parts.bits);
   if (!has_version_) coders_.payload.decode_initial_value(bits);
   for (uint64_t index = 0; index < parts.version_count && !has_stopped_; ++index) {
-    const VersionFields previous_fields = coders_.fields.get_fields();
+    const CodedFields previous_fields = coders_.fields.get_fields();
     const PayloadCoder::Step step = coders_.fields.decode(bits);
     if (std::exchange(has_version_, true) &&
         coders_.fields.get_fields().stamp > start_time_.value) {
@@ -127,7 +127,7 @@ Status ChunkDecoder::finish_chunk() {
   return absl::OkStatus();
 }
 
-Status ChunkDecoder::visit_version(const VersionFields& fields) {
+Status ChunkDecoder::visit_version(const CodedFields& fields) {
   if (!parsed_attributes_) parsed_attributes_ = Attributes::parse(coders_.attributes);
   if (!parsed_attributes_) return make_malformed_error("chunk", vessel_);
   auto version = std::make_shared<Version>(fields.make_version());

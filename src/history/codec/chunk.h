@@ -82,7 +82,7 @@ class ChunkDecoder {
     std::string attributes;
   };
 
-  Status visit_version(const VersionFields& fields);
+  Status visit_version(const CodedFields& fields);
 
   VesselId vessel_;
   UniverseTime start_time_;

@@ -3,7 +3,7 @@
 namespace subspace {
 namespace {
 
-using enum VersionFields::RareField;
+using enum CodedFields::RareField;
 
 // Longer gaps are warps or pauses, and do not predict the next gap.
 constexpr int64_t kMaxStampGapMs = 30000;
@@ -34,7 +34,7 @@ FixedQuaternion unpack_attitude(uint64_t attitude) {
   return {get_component(0), get_component(1), get_component(2), get_component(3)};
 }
 
-bool is_plain_update(const Version& version, const VersionFields& previous) {
+bool is_plain_update(const Version& version, const CodedFields& previous) {
   return !version.is_event() && previous.rare[kBody] == version.motion.body.value &&
          (previous.rare[kIsLanded] != 0) == version.motion.is_landed &&
          previous.rare[kPairTime] == version.pair_time.value && version.actor == PlayerId() &&
@@ -42,17 +42,17 @@ bool is_plain_update(const Version& version, const VersionFields& previous) {
          version.partner_sequence == 0;
 }
 
-VersionFields make_fields(const Version& version, const VersionFields& previous) {
+CodedFields make_fields(const Version& version, const CodedFields& previous) {
   const Motion& motion = version.motion;
-  VersionFields next{.is_plain_update = is_plain_update(version, previous),
-                     .has_thrust = has_thrust(motion),
-                     .sequence = static_cast<int64_t>(version.sequence),
-                     .stamp = version.stamp.value,
-                     .epoch = motion.epoch.value,
-                     .state = {motion.position_mm, motion.velocity_um_s},
-                     .thrust = get_thrust(motion),
-                     .attitude = unpack_attitude(version.attitude),
-                     .rare = previous.rare};
+  CodedFields next{.is_plain_update = is_plain_update(version, previous),
+                   .has_thrust = has_thrust(motion),
+                   .sequence = static_cast<int64_t>(version.sequence),
+                   .stamp = version.stamp.value,
+                   .epoch = motion.epoch.value,
+                   .state = {motion.position_mm, motion.velocity_um_s},
+                   .thrust = get_thrust(motion),
+                   .attitude = unpack_attitude(version.attitude),
+                   .rare = previous.rare};
   next.repeats_motion = next.epoch == previous.epoch && next.thrust == previous.thrust &&
                         next.state.position_mm == previous.state.position_mm &&
                         next.state.velocity_um_s == previous.state.velocity_um_s;
@@ -73,7 +73,7 @@ VersionFields make_fields(const Version& version, const VersionFields& previous)
 
 }  // namespace
 
-Motion VersionFields::make_motion() const {
+Motion CodedFields::make_motion() const {
   return {.epoch = UniverseTime(epoch),
           .position_mm = state.position_mm,
           .velocity_um_s = state.velocity_um_s,
@@ -83,7 +83,7 @@ Motion VersionFields::make_motion() const {
           .is_landed = rare[kIsLanded] != 0};
 }
 
-Version VersionFields::make_version() const {
+Version CodedFields::make_version() const {
   Version version{.sequence = static_cast<uint64_t>(sequence),
                   .stamp = UniverseTime(stamp),
                   .motion = make_motion(),
@@ -100,7 +100,7 @@ Version VersionFields::make_version() const {
   return version;
 }
 
-FieldCoder::Context FieldCoder::classify_version(const VersionFields& next,
+FieldCoder::Context FieldCoder::classify_version(const CodedFields& next,
                                                  int64_t sequence_gap) const {
   if (next.repeats_motion) return kRepeatedMotion;
   if (!fields_.has_thrust) return next.has_thrust ? kBurnStart : kCoast;
@@ -109,7 +109,7 @@ FieldCoder::Context FieldCoder::classify_version(const VersionFields& next,
   return fields_.is_regular ? kThinnedBurn : kThinnedBurnStart;
 }
 
-void FieldCoder::code_kind(auto& stream, VersionFields& next) {
+void FieldCoder::code_kind(auto& stream, CodedFields& next) {
   code_flag(stream, next.is_regular);
   if (next.is_regular) {
     next.is_plain_update = true;
@@ -125,7 +125,7 @@ void FieldCoder::code_kind(auto& stream, VersionFields& next) {
   if (!next.repeats_motion) code_flag(stream, next.has_thrust);
 }
 
-void FieldCoder::code_stamp(auto& stream, VersionFields& next, const Transition& transition) {
+void FieldCoder::code_stamp(auto& stream, CodedFields& next, const Transition& transition) {
   const int64_t sequence_gap = transition.sequence_gap;
   const bool is_periodic = next.is_regular && is_gap_within(sequence_gap, kMaxSequenceGap);
   std::array stamp_gap_ms{subtract_wrapping(next.stamp, fields_.stamp)};
@@ -158,7 +158,7 @@ double FieldCoder::code_mu(auto& stream, double mu, size_t word_count) {
   return std::bit_cast<double>(coded_bits);
 }
 
-void FieldCoder::code_thinned_burn(auto& stream, VersionFields& next, const FixedState& baseline,
+void FieldCoder::code_thinned_burn(auto& stream, CodedFields& next, const FixedState& baseline,
                                    const Transition& transition) {
   BurnPredictor predictor(thrust_trend_, fields_.thrust, baseline,
                           convert_to_seconds(transition.elapsed_ms), transition.sequence_gap);
@@ -170,7 +170,7 @@ void FieldCoder::code_thinned_burn(auto& stream, VersionFields& next, const Fixe
   thrust_trend_ = predictor.update_trend(next.thrust);
 }
 
-void FieldCoder::code_motion(auto& stream, VersionFields& next, double mu,
+void FieldCoder::code_motion(auto& stream, CodedFields& next, double mu,
                              const Transition& transition) {
   const int64_t elapsed_ms = transition.elapsed_ms;
   const double elapsed_s = convert_to_seconds(elapsed_ms);
@@ -197,7 +197,7 @@ void FieldCoder::code_motion(auto& stream, VersionFields& next, double mu,
 }
 
 // The largest component follows from the other three.
-void FieldCoder::code_attitude(auto& stream, VersionFields& next, const Transition& transition) {
+void FieldCoder::code_attitude(auto& stream, CodedFields& next, const Transition& transition) {
   const bool follows_trend =
       transition.is_thinned_burn() && is_gap_within(transition.elapsed_ms, kMaxIntegrationMs);
   const double elapsed_s = convert_to_seconds(transition.elapsed_ms);
@@ -231,7 +231,7 @@ void FieldCoder::code_attitude(auto& stream, VersionFields& next, const Transiti
 }
 
 // `next` starts as a copy of fields_ when decoding, so fields that are not coded carry over.
-PayloadCoder::Step FieldCoder::code_fields(auto& stream, VersionFields& next, double mu) {
+PayloadCoder::Step FieldCoder::code_fields(auto& stream, CodedFields& next, double mu) {
   code_kind(stream, next);
   code_scalar(stream, next.sequence,
               add_wrapping(fields_.sequence, next.is_regular ? sequence_gap_ : 1));
@@ -284,7 +284,7 @@ void FieldCoder::code_dense_update(auto& stream, DenseUpdate& update) {
       return kDenseStep;
     }
   }
-  VersionFields next = make_fields(version, fields_);
+  CodedFields next = make_fields(version, fields_);
   return code_fields(bits, next, system.get_body(version.motion.body).mu);
 }
 
@@ -294,7 +294,7 @@ void FieldCoder::code_dense_update(auto& stream, DenseUpdate& update) {
     code_dense_update(bits, update);
     return kDenseStep;
   }
-  VersionFields next = fields_;
+  CodedFields next = fields_;
   return code_fields(bits, next, /*mu=*/0);
 }
 

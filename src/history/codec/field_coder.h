@@ -13,7 +13,7 @@
 namespace subspace {
 
 // The numeric fields of a version, as they are coded.
-struct VersionFields {
+struct CodedFields {
   enum RareField {
     kWriteKind,
     kBody,
@@ -54,7 +54,7 @@ class FieldCoder {
   PayloadCoder::Step decode(BitReader& bits);
 
   // Of the version coded last.
-  const VersionFields& get_fields() const { return fields_; }
+  const CodedFields& get_fields() const { return fields_; }
 
   // Passes each integer on which the next version's code depends to `visit` by reference.
   void visit_state(auto&& visit) {
@@ -116,19 +116,19 @@ class FieldCoder {
   }
   void code_dense_update(auto& stream, DenseUpdate& update);
 
-  Context classify_version(const VersionFields& next, int64_t sequence_gap) const;
+  Context classify_version(const CodedFields& next, int64_t sequence_gap) const;
 
   // Only the encoder passes `mu`.
-  PayloadCoder::Step code_fields(auto& stream, VersionFields& next, double mu);
-  void code_kind(auto& stream, VersionFields& next);
-  void code_stamp(auto& stream, VersionFields& next, const Transition& transition);
+  PayloadCoder::Step code_fields(auto& stream, CodedFields& next, double mu);
+  void code_kind(auto& stream, CodedFields& next);
+  void code_stamp(auto& stream, CodedFields& next, const Transition& transition);
   double code_mu(auto& stream, double mu, size_t word_count);
-  void code_motion(auto& stream, VersionFields& next, double mu, const Transition& transition);
-  void code_thinned_burn(auto& stream, VersionFields& next, const FixedState& baseline,
+  void code_motion(auto& stream, CodedFields& next, double mu, const Transition& transition);
+  void code_thinned_burn(auto& stream, CodedFields& next, const FixedState& baseline,
                          const Transition& transition);
-  void code_attitude(auto& stream, VersionFields& next, const Transition& transition);
+  void code_attitude(auto& stream, CodedFields& next, const Transition& transition);
 
-  VersionFields fields_;
+  CodedFields fields_;
   std::array<Scales, kContextCount> scales_{};
   // Of the last regular version.
   int64_t sequence_gap_ = 1;
