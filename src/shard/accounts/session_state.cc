@@ -39,7 +39,7 @@ void PlayerTables::prefetch_player(PlayerId player, PrefetchStage stage) const {
     sessions.prefetch_record(player);
     accounts.prefetch_record(player);
   } else if (stage == 1) {
-    prefetch_bytes(accounts.find(player), sizeof(Account::clock) + sizeof(Account::min_stamp));
+    accounts.prefetch_large_record(player);
   } else if (stage == 2) {
     sessions.prefetch_large_record(player);
   } else if (const SessionState* session = sessions.find(player)) {
