@@ -15,8 +15,9 @@ namespace {
 constexpr size_t kRefreshSliceSize = 64;
 constexpr size_t kDrainingRefreshSliceSize = 256;
 constexpr size_t kMaxIdleStaleCount = 16384;
-// A refresh, with its share of later merges, costs about as much as scanning this many bands.
-constexpr size_t kBandScansPerRefresh = 2048;
+// A query owes one refresh for this many stale vessels. It scans only a few of their shells, and
+// most of them would be stale again within a second.
+constexpr size_t kStaleVesselsPerRefresh = 16384;
 constexpr Duration kRefreshInterval = 100ms;
 constexpr PrefetchStage kRefreshStageCount = 4;
 
@@ -261,7 +262,7 @@ void TubeIndex::start_large_query(WaitingQuery request, StartedQuery query,
 
 // The limit grows with each yield, so writes cannot starve a query.
 bool TubeIndex::refresh_for_query(std::vector<VesselId> vessels) {
-  add_refresh_debt(stale_vessels_.get_size() / kBandScansPerRefresh);
+  add_refresh_debt(stale_vessels_.get_size() / kStaleVesselsPerRefresh);
   const size_t limit = kDrainingRefreshSliceSize + kRefreshSliceSize * yield_count_;
   yield_count_ = vessels.size() > limit ? yield_count_ + 1 : 0;
   if (yield_count_ > 0) {
