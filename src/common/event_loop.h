@@ -71,6 +71,10 @@ class EventLoop {
   // timers pending for a few milliseconds, so that one wake-up serves many. Submitted tasks still
   // run at once. It replaces the last hint.
   virtual void coalesce_wakeups_until(MonotonicTime /*time*/) {}
+  // A stronger hint, for a loop that is sure to have work at every tick. Until `end_time` it may
+  // poll only at the multiples of `interval` before that time, even for submitted tasks. Their
+  // senders then wake nobody. It replaces the last such hint.
+  virtual void pace_wakeups(Duration /*interval*/, MonotonicTime /*end_time*/) {}
 
   // Runs `work` on another thread and then `on_done` on the loop. `work` may block, and must own
   // its data or share it immutably. The loops of a process share the queues.

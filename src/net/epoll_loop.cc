@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "common/check.h"
 #include "common/prefetch.h"
@@ -69,7 +70,7 @@ EpollLoop::EpollLoop(size_t query_worker_count)
   std::seed_seq seed{device(), device(), device(), device()};
   random_.seed(seed);
   wakeup_ = std::make_unique<Notifier>(*this, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
-                                       [this] { collect_foreign_tasks(); });
+                                       [this] { collect_foreign_tasks(is_paced_); });
 }
 
 EpollLoop::~EpollLoop() {
@@ -80,7 +81,7 @@ EpollLoop::~EpollLoop() {
 }
 
 bool EpollLoop::discard_tasks() {
-  collect_foreign_tasks();
+  collect_foreign_tasks(/*is_paced=*/false);
   if (posted_.empty() && !timers_.find_next_deadline() && !classes_.find_next_deadline())
     return false;
   std::exchange(posted_, {}).clear();
@@ -101,14 +102,16 @@ void EpollLoop::run() {
 }
 
 void EpollLoop::run_once(Duration max_wait) {
-  sleep_while_coalescing(max_wait);
-  const timespec timeout = convert_to_timespec(get_wait_time(max_wait));
+  const bool is_paced = sleep_until_tick(max_wait);
+  if (is_paced || is_paced_) collect_foreign_tasks(is_paced);
+  if (!is_paced) sleep_while_coalescing(max_wait);
+  const timespec timeout = convert_to_timespec(is_paced ? Duration() : get_wait_time(max_wait));
   std::array<epoll_event, kMaxEventsPerIteration> events;
   const int event_count =
       epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerIteration, &timeout, nullptr);
   SUBSPACE_CHECK(event_count >= 0 || errno == EINTR);
 
-  const MonotonicTime start_time = get_time();
+  const MonotonicTime start_time = poll_time_ = get_time();
   for (int index = 0; index < event_count; ++index) {
     if (index + 1 < event_count)
       prefetch_bytes(watches_[events[index + 1].data.fd].handler, kPrefetchedHandlerBytes);
@@ -133,7 +136,7 @@ Duration EpollLoop::get_cpu_time() const {
 
 void EpollLoop::submit(Task task) {
   std::unique_lock lock(foreign_mutex_);
-  const bool needs_wakeup = foreign_tasks_.empty();
+  const bool needs_wakeup = foreign_tasks_.empty() && !is_paced_;
   foreign_tasks_.push_back(std::move(task));
   lock.unlock();
   if (needs_wakeup) wakeup_->notify();
@@ -210,6 +213,22 @@ void EpollLoop::sleep_while_coalescing(Duration max_wait) {
   }
 }
 
+void EpollLoop::pace_wakeups(Duration interval, MonotonicTime end_time) {
+  SUBSPACE_CHECK(interval > Duration());
+  pacing_interval_ = interval;
+  pacing_end_time_ = end_time;
+}
+
+// It awaits the first tick after the last poll, so a loop that is behind does not sleep.
+bool EpollLoop::sleep_until_tick(Duration max_wait) {
+  if (poll_time_ >= pacing_end_time_) return false;
+  if (get_wait_time(max_wait) == Duration()) return true;
+  const MonotonicTime tick_time =
+      poll_time_ + (pacing_end_time_ - poll_time_ - 1ns) % pacing_interval_ + 1ns;
+  std::this_thread::sleep_for(std::min(tick_time - get_time(), max_wait));
+  return true;
+}
+
 // Timers that these tasks start have deadlines of `now` or later, so they wait for the next poll.
 void EpollLoop::run_expired_timers() {
   const MonotonicTime now = get_time();
@@ -237,8 +256,9 @@ void EpollLoop::run_class_quantum(MonotonicTime iteration_start) {
   });
 }
 
-void EpollLoop::collect_foreign_tasks() {
+void EpollLoop::collect_foreign_tasks(bool is_paced) {
   const std::scoped_lock lock(foreign_mutex_);
+  is_paced_ = is_paced;
   std::ranges::move(foreign_tasks_, std::back_inserter(posted_));
   foreign_tasks_.clear();
 }

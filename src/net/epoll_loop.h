@@ -73,6 +73,7 @@ class EpollLoop final : public EventLoop {
   TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
   void coalesce_wakeups_until(MonotonicTime time) override { coalescing_end_time_ = time; }
+  void pace_wakeups(Duration interval, MonotonicTime end_time) override;
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
   Duration get_busy_time() const override { return busy_time_; }
   Duration get_cpu_time() const override;
@@ -91,10 +92,12 @@ class EpollLoop final : public EventLoop {
   MonotonicTime compute_deadline(Duration delay) const;
   Duration get_wait_time(Duration max_wait);
   void sleep_while_coalescing(Duration max_wait);
+  // Returns false if the loop is not paced.
+  bool sleep_until_tick(Duration max_wait);
   void run_expired_timers();
   void run_posted_tasks();
   void run_class_quantum(MonotonicTime iteration_start);
-  void collect_foreign_tasks();
+  void collect_foreign_tasks(bool is_paced);
   // Returns false if there was none.
   bool discard_tasks();
   void start_background_threads();
@@ -112,10 +115,17 @@ class EpollLoop final : public EventLoop {
   std::mt19937_64 random_;
   Duration busy_time_{};
   MonotonicTime coalescing_end_time_;
+  MonotonicTime pacing_end_time_;
+  Duration pacing_interval_{};
+  // When the last poll ended.
+  MonotonicTime poll_time_;
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex foreign_mutex_;
   std::vector<Task> foreign_tasks_;
+  // While it is set, every iteration collects `foreign_tasks_`. Only the loop's thread writes it,
+  // under the mutex.
+  bool is_paced_ = false;
   std::unique_ptr<Notifier> wakeup_;
   std::vector<std::unique_ptr<Notifier>> signal_notifiers_;
   const size_t query_worker_count_;

@@ -7,11 +7,9 @@ namespace {
 
 // Covers reading the pending updates, and their way to the leader.
 constexpr Duration kLeadTime = 1500us;
-// The replies to a batch take longer than this.
-constexpr Duration kSleepAfterBatch = 3ms;
+// Replies wait for the next tick. See journal/decisions/gateway-ticks.md.
+constexpr Duration kTickInterval = 2ms;
 constexpr int kMaxEmptyBatchCount = 4;
-// A busier loop would take too long to work off what a sleep has left pending.
-constexpr double kMaxCoalescingUtilization = 0.7;
 
 }  // namespace
 
@@ -39,12 +37,7 @@ void UpdateBatcher::start_batch() {
   const Duration delay =
       round_interval_ - (clock_.get_precise_time() + kLeadTime) % round_interval_;
   timer_.start(delay);
-  const MonotonicTime now = loop_.get_time();
-  const Duration busy_time = loop_.get_busy_time();
-  if (busy_time - std::exchange(start_busy_time_, busy_time) <
-      kMaxCoalescingUtilization * (now - std::exchange(start_time_, now))) {
-    loop_.coalesce_wakeups_until(now + delay - round_interval_ + kSleepAfterBatch);
-  }
+  loop_.pace_wakeups(kTickInterval, loop_.get_time() + delay);
 }
 
 }  // namespace subspace

@@ -7,7 +7,7 @@ namespace subspace {
 
 // Times the updates that a gateway-only node forwards. A leader proposes only at multiples of the
 // round interval in cluster time, so all updates of one interval leave together, just before its
-// end. The loop then sleeps until replies are due. See journal/decisions/gateway-layout.md.
+// end. Meanwhile the loop wakes only at fixed ticks. See journal/decisions/gateway-layout.md.
 class UpdateBatcher {
  public:
   UpdateBatcher(EventLoop& loop, const ClusterClock& clock, Duration round_interval,
@@ -25,8 +25,6 @@ class UpdateBatcher {
   const Duration round_interval_;
   Task send_batch_;
   int empty_batch_count_ = 0;
-  MonotonicTime start_time_;
-  Duration start_busy_time_{};
   Timer timer_;
 };
 

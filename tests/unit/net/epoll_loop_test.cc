@@ -57,6 +57,37 @@ TEST(EpollLoopTest, CoalescingServesSeveralTimersInOneIteration) {
   EXPECT_EQ(expired_count, 2);
 }
 
+TEST(EpollLoopTest, PacedLoopRunsSubmittedTasksAtItsTick) {
+  EpollLoop loop;
+  loop.run_once(0s);
+  const MonotonicTime tick_time = loop.get_time() + 50ms;
+  loop.pace_wakeups(1h, tick_time);
+  std::optional<MonotonicTime> run_time;
+  std::thread([&] { loop.submit([&] { run_time = loop.get_time(); }); }).join();
+  loop.run_once(1h);
+  ASSERT_TRUE(run_time.has_value());
+  EXPECT_GE(*run_time, tick_time);
+}
+
+TEST(EpollLoopTest, NoSubmittedTaskIsLostWhenPacingEnds) {
+  EpollLoop loop;
+  std::atomic<int> run_count = 0;
+  std::thread sender([&] {
+    for (int index = 0; index < 1000; ++index) {
+      loop.submit([&, index] {
+        loop.pace_wakeups(50us, loop.get_time() + index % 7 * 20us);
+        ++run_count;
+        run_count.notify_one();
+      });
+      run_count.wait(index);
+    }
+    loop.stop();
+  });
+  loop.run();
+  sender.join();
+  EXPECT_EQ(run_count, 1000);
+}
+
 TEST(EpollLoopTest, PostedTasksRunInThisIterationAndZeroDelayTimersInTheNext) {
   EpollLoop loop;
   std::string order;
