@@ -20,6 +20,11 @@ class ClusterClock {
   ClusterTime get_time() const {
     return ClusterTime(std::chrono::floor<Milliseconds>(get_precise_time()).count());
   }
+  // As EventLoop::get_recent_time().
+  ClusterTime get_recent_time() const {
+    const Duration time = pause_time_.value_or(loop_.get_recent_time()) - origin_.load();
+    return ClusterTime(std::chrono::floor<Milliseconds>(time).count());
+  }
   Duration get_precise_time() const {
     const MonotonicTime origin = origin_;
     return get_monotonic_time() - origin;

@@ -46,6 +46,8 @@ class EventLoop {
   virtual ~EventLoop() = default;
 
   virtual MonotonicTime get_time() const = 0;
+  // The last result of get_time(), or a later time. It spares the items of a batch a clock read.
+  virtual MonotonicTime get_recent_time() const { return get_time(); }
 
   // Uniform, and not suitable for secrets.
   virtual uint64_t generate_random() = 0;

@@ -98,7 +98,7 @@ void DatagramConnection::set_handler(ConnectionHandler& handler, size_t max_fram
 }
 
 void DatagramConnection::send(std::string_view frame) {
-  const MonotonicTime now = dispatcher_->get_time();
+  const MonotonicTime now = dispatcher_->get_recent_time();
   if (!can_send_datagram(frame.size(), now)) {
     announce_if_idle(sent_count_, now);
     return send_on_stream(frame, now);

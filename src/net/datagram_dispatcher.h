@@ -30,6 +30,7 @@ class DatagramDispatcher {
   void set_loop_index(uint8_t index) { id_prefix_ = uint32_t{index} << kIndexBits; }
 
   MonotonicTime get_time() const { return loop_.get_time(); }
+  MonotonicTime get_recent_time() const { return loop_.get_recent_time(); }
   const EntropySource& get_entropy() const { return entropy_; }
   TlsWorkspace& get_workspace() { return workspace_; }
 

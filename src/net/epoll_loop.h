@@ -66,7 +66,14 @@ class EpollLoop final : public EventLoop {
   // `events` holds EPOLLIN and EPOLLOUT. Zero ends the watch, which must precede close().
   void watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
 
-  MonotonicTime get_time() const override { return std::chrono::steady_clock::now(); }
+  MonotonicTime get_time() const override {
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    recent_time_.store(now, std::memory_order_relaxed);
+    return now;
+  }
+  MonotonicTime get_recent_time() const override {
+    return recent_time_.load(std::memory_order_relaxed);
+  }
   uint64_t generate_random() override { return random_(); }
   void post(Task task) override { posted_.push_back(std::move(task)); }
   TimerId start_timer(Duration delay, Task task) override;
@@ -113,6 +120,8 @@ class EpollLoop final : public EventLoop {
   std::vector<Task> posted_;
   std::vector<Task> running_;
   std::mt19937_64 random_;
+  // Atomic, so that a stray get_time() on another thread is harmless.
+  mutable std::atomic<MonotonicTime> recent_time_ = std::chrono::steady_clock::now();
   Duration busy_time_{};
   MonotonicTime coalescing_end_time_;
   MonotonicTime pacing_end_time_;

@@ -167,7 +167,7 @@ void ClientConnection::disconnect(const v1::Error& error) {
 void ClientConnection::on_frame(std::string_view bytes) {
   ++context_.statistics.received_frame_count;
   has_received_frame_ = true;
-  receive_time_ = context_.loop.get_time();
+  receive_time_ = context_.loop.get_recent_time();
   unanswered_bytes_ += bytes.size();
   // From here on, the budget counts the frame's requests among the unanswered calls.
   if (bytes.size() > kLongFrameBytes) {

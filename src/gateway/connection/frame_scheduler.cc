@@ -59,9 +59,9 @@ void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) 
       if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
       return immediate_queue_.push_back(index);
     case Urgency::kDelivery:
-      return schedule_frame(sender, loop_.get_time() + delivery_delay_);
+      return schedule_frame(sender, loop_.get_recent_time() + delivery_delay_);
     case Urgency::kKeepalive:
-      return schedule_frame(sender, loop_.get_time() + kPendingKeepaliveInterval * 4 / 5);
+      return schedule_frame(sender, loop_.get_recent_time() + kPendingKeepaliveInterval * 4 / 5);
   }
 }
 
@@ -74,7 +74,7 @@ void FrameScheduler::schedule_delivery(uint32_t sender_index, const FrameRequest
   const Duration delay =
       std::clamp(delivery_delay_ - request.age, delivery_delay_ / 2, delivery_delay_ * 5 / 4);
   (request.scheduling_class == SchedulingClass::kFarUpdate ? far_queue_ : near_queue_)
-      .lower_deadline(sender_index, loop_.get_time() + delay + request.extra_delay);
+      .lower_deadline(sender_index, loop_.get_recent_time() + delay + request.extra_delay);
 }
 
 DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t reader_count) const {

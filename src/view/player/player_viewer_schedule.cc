@@ -74,7 +74,7 @@ void PlayerViewer::request_frame_if_due() {
   const VisibleSet& visible = view_->get_visible_set();
   const UniverseTime stamp = visible.get_output_time();
   if (stamp == kEndOfTime) return;
-  const ClusterTime now = context_.clock.get_time();
+  const ClusterTime now = context_.clock.get_recent_time();
   if (stamp > clock_.get_time(now + kLiveLead)) return;
   // The wait starts once the version is written and the player's clock has passed it.
   request_frame(std::min(now - visible.get_output_log_time(), clock_.get_time(now) - stamp));
@@ -118,7 +118,7 @@ void PlayerViewer::schedule_wake() {
   if (!is_frame_requested_ && now != frame_log_time_) request_frame_if_due();
   ClusterTime wake_time = get_wake_time(now);
   if (wake_time == kEndOfClusterTime) return;
-  const ClusterTime cluster_time = context_.clock.get_time();
+  const ClusterTime cluster_time = context_.clock.get_recent_time();
   if (wake_time > now) {
     // The longer the log has stalled, the less often it is polled.
     wake_time = std::max(wake_time, cluster_time) +
