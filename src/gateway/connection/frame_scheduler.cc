@@ -124,27 +124,44 @@ FrameScheduler::DeadlineQueue::DeadlineQueue(FrameScheduler& scheduler,
 void FrameScheduler::DeadlineQueue::lower_deadline(uint32_t index, MonotonicTime deadline) {
   if (deadline >= senders_.get_deadline(index)) return;
   senders_.set_deadline(index, deadline);
-  const auto [bucket, is_new] = buckets_.try_emplace(get_bucket_time(deadline));
-  bucket->second.push_back(index);
-  if (is_new && bucket == buckets_.begin() && due_senders_.empty()) start_timer();
+  get_bucket(deadline).push_back(index);
+  if (deadline >= first_bucket_time_) return;
+  first_bucket_time_ = get_bucket_time(deadline);
+  if (due_senders_.empty()) start_timer();
+}
+
+std::vector<uint32_t>& FrameScheduler::DeadlineQueue::get_bucket(MonotonicTime time) {
+  return buckets_[static_cast<uint64_t>(get_bucket_time(time).time_since_epoch() / 1ms) %
+                  buckets_.size()];
 }
 
 void FrameScheduler::DeadlineQueue::collect_due_senders(MonotonicTime limit) {
-  for (; !buckets_.empty() && buckets_.begin()->first <= limit; buckets_.erase(buckets_.begin())) {
-    const auto& [bucket_time, indexes] = *buckets_.begin();
-    for (const uint32_t index : indexes) {
+  const MonotonicTime end_time = get_bucket_time(limit) + 1ms;
+  const Duration period = std::ssize(buckets_) * 1ms;
+  for (MonotonicTime time = first_bucket_time_;
+       time < std::min(end_time, first_bucket_time_ + period); time += 1ms) {
+    std::vector<uint32_t>& bucket = get_bucket(time);
+    std::erase_if(bucket, [&](uint32_t index) {
       const MonotonicTime deadline = senders_.get_deadline(index);
-      if (deadline < bucket_time || deadline >= bucket_time + 1ms) continue;
+      if (deadline <= kDue || deadline == kUnscheduled || &get_bucket(deadline) != &bucket)
+        return true;
+      if (deadline >= end_time) return false;
       due_senders_.emplace_back(index, deadline);
       senders_.set_deadline(index, kDue);
-    }
+      return true;
+    });
+  }
+  first_bucket_time_ = MonotonicTime::max();
+  for (MonotonicTime time = end_time; time < end_time + period; time += 1ms) {
+    if (get_bucket(time).empty()) continue;
+    first_bucket_time_ = time;
+    return;
   }
 }
 
 void FrameScheduler::DeadlineQueue::send_due_frames() {
   const MonotonicTime now = scheduler_.loop_.get_time();
-  if (!buckets_.empty() && buckets_.begin()->first <= now)
-    collect_due_senders(now + kDeadlineSlack);
+  if (first_bucket_time_ <= now) collect_due_senders(now + kDeadlineSlack);
   Batch batch;
   for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
@@ -158,8 +175,8 @@ void FrameScheduler::DeadlineQueue::send_due_frames() {
 
 void FrameScheduler::DeadlineQueue::start_timer() {
   if (!due_senders_.empty()) return timer_.start(0s);
-  if (!buckets_.empty())
-    timer_.start(std::max(buckets_.begin()->first - scheduler_.loop_.get_time(), Duration()));
+  if (first_bucket_time_ != MonotonicTime::max())
+    timer_.start(std::max(first_bucket_time_ - scheduler_.loop_.get_time(), Duration()));
 }
 
 }  // namespace subspace

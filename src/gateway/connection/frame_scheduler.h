@@ -1,12 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <span>
 #include <utility>
 #include <vector>
-
-#include <absl/container/btree_map.h>
 
 #include "common/deadline_table.h"
 #include "common/task_scope.h"
@@ -87,6 +86,7 @@ class FrameScheduler {
     void lower_deadline(uint32_t index, MonotonicTime deadline);
 
    private:
+    std::vector<uint32_t>& get_bucket(MonotonicTime time);
     void collect_due_senders(MonotonicTime limit);
     void send_due_frames();
     void start_timer();
@@ -95,10 +95,12 @@ class FrameScheduler {
     DeadlineTable<FrameSender> senders_;
     // Indexes and deadlines.
     std::deque<std::pair<uint32_t, MonotonicTime>> due_senders_;
-    // The indexes of the other senders, by their deadline rounded down to a millisecond. The
-    // viewers of one write stay adjacent. An entry is obsolete once its sender has another
-    // deadline.
-    absl::btree_map<MonotonicTime, std::vector<uint32_t>> buckets_;
+    // A timing wheel with the indexes of the other senders, and a bucket per millisecond. The
+    // viewers of one write stay adjacent. An entry is obsolete once its sender's deadline belongs
+    // to another bucket.
+    std::array<std::vector<uint32_t>, 512> buckets_;
+    // No deadline in `buckets_` is earlier. MonotonicTime::max() if they are empty.
+    MonotonicTime first_bucket_time_ = MonotonicTime::max();
     Timer timer_;
   };
 

@@ -139,6 +139,24 @@ TEST_F(FrameSchedulerTest, ChatDeadlinesFitHalfTheDeliveryDelay) {
   }
 }
 
+TEST_F(FrameSchedulerTest, EachDeadlineIsServedOnceAndOnTimeHoweverDistant) {
+  const MonotonicTime start_time = machine.get_loop().get_time();
+  const auto get_delay = [](int index) { return (index * 37 % 3000 - 600) * 1ms; };
+  std::deque<CountingSender> senders;
+  for (int index = 0; index < 400; ++index) {
+    scheduler.schedule_frame(senders.emplace_back(scheduler),
+                             start_time + get_delay(index) + 512ms);
+    scheduler.schedule_frame(senders.back(), start_time + get_delay(index));
+  }
+  for (Duration elapsed = 10ms; elapsed < 4s; elapsed += 10ms) {
+    simulation.run_for(10ms);
+    for (int index = 0; index < 400; ++index) {
+      if (std::chrono::abs(get_delay(index) - elapsed) <= 3ms) continue;
+      ASSERT_EQ(senders[index].frame_count, get_delay(index) < elapsed ? 1 : 0) << index;
+    }
+  }
+}
+
 TEST_F(FrameSchedulerTest, ANewSenderInheritsNoFrameOfADestroyedOne) {
   for (const Urgency urgency : {Urgency::kImmediate, Urgency::kDelivery}) {
     scheduler.schedule_frame(CountingSender(scheduler), urgency);
