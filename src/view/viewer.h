@@ -107,7 +107,7 @@ class Viewer {
 
   // What append_output() reads lies along a chain of pointers. To overlap the cache misses of a
   // batch of frames, call this with each level for all its viewers before the next level.
-  static constexpr int kPrefetchLevelCount = 5;
+  static constexpr int kPrefetchLevelCount = 6;
   virtual void prefetch_output(int level) const = 0;
 };
 

@@ -23,8 +23,8 @@ constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
 // the deliveries behind them.
 constexpr Duration kMaxChatDeadlineSpacing = 100us;
 constexpr Duration kMaxChatDeadlineSpread = 100ms;
-// Covers what FrameSender::prefetch_direct_state() reads.
-constexpr size_t kPrefetchedSenderBytes = 256;
+// Covers what a frame reads of the connection itself.
+constexpr size_t kPrefetchedSenderBytes = 336;
 
 MonotonicTime get_bucket_time(MonotonicTime deadline) {
   return std::chrono::floor<Milliseconds>(deadline);

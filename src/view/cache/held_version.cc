@@ -135,7 +135,7 @@ HeldVersionPtr VersionDecoder::make_successor(const HeldVersion& base, const Ves
   HeldVersion* version = allocate_update(
       base, {base.vessel, base.sequence + 1, update.motion.epoch, update.motion, update.attitude},
       update.payload.size());
-  std::ranges::copy(update.payload, reinterpret_cast<char*>(version + 1));
+  update.payload.copy(reinterpret_cast<char*>(version + 1), update.payload.size());
   return version;
 }
 

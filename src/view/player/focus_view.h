@@ -34,7 +34,7 @@ struct RefreshRequest {
 class FocusView {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 448;
+  static constexpr size_t kFrameBytes = 512;
 
   FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
   FocusView(const FocusView&) = delete;

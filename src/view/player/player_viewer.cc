@@ -214,7 +214,8 @@ void PlayerViewer::prefetch_output(int level) const {
     prefetch_bytes(view_->get_table().get(), SceneTable::kFrameBytes);
     return visible.prefetch_entries();
   }
-  level == 3 ? visible.prefetch_rows() : visible.prefetch_versions();
+  if (level == 3) return visible.prefetch_rows();
+  level == 4 ? visible.prefetch_versions() : visible.prefetch_payloads();
 }
 
 // A wake-up usually runs a relevancy pass.

@@ -293,7 +293,22 @@ void VisibleSet::prefetch_rows() const {
 void VisibleSet::prefetch_versions() const {
   visit_marked_entries([this](uint32_t index) {
     if (!entries_[index].is_near) return;
+    __builtin_prefetch(entries_[index].sent.get());
     CursorTable::prefetch_versions(get_row(entries_[index]));
+  });
+}
+
+void VisibleSet::prefetch_payloads() const {
+  visit_marked_entries([this](uint32_t index) {
+    const Entry& entry = entries_[index];
+    if (!entry.is_near || !entry.sent) return;
+    const HeldVersion* head = get_row(entry).head;
+    if (head == nullptr || head == entry.sent ||
+        entry.sent->sequence + head->difference.sequence_step == head->sequence) {
+      return;
+    }
+    prefetch_bytes(entry.sent.get(), HeldVersion::kPrefetchBytes);
+    prefetch_bytes(head + 1, HeldVersion::kPrefetchBytes - sizeof(HeldVersion));
   });
 }
 

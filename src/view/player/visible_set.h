@@ -74,6 +74,8 @@ class VisibleSet final : private NearReader {
   void prefetch_entries() const;
   void prefetch_rows() const;
   void prefetch_versions() const;
+  // Of the differences that have yet to be encoded.
+  void prefetch_payloads() const;
 
  private:
   static constexpr uint32_t kNoEntry = std::numeric_limits<uint32_t>::max();

@@ -43,6 +43,7 @@ void CursorTable::release_row(RowIndex index) {
   stop_observing(row);
   set_state(row, RowState::kReleased);
   row.change_time = kEndOfTime;
+  row.head = nullptr;
   row.is_blocked = false;
   owner_.on_version_changed(index, std::exchange(row.version, nullptr).get());
 }
