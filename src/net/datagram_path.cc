@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "common/bytes.h"
+#include "common/check.h"
 
 namespace subspace {
 namespace {
@@ -16,6 +17,13 @@ constexpr Duration kMaxRoundTripTime = 1s;
 
 std::atomic<uint64_t> total_authentication_failures = 0;
 
+// Returns the end of the varint.
+char* write_varint(char* output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output = static_cast<char>(value);
+  return output + 1;
+}
+
 std::span<const uint8_t> to_unsigned_bytes(std::string_view bytes) {
   return {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()};
 }
@@ -24,7 +32,6 @@ std::span<const uint8_t> to_unsigned_bytes(std::string_view bytes) {
 
 DatagramPath::DatagramPath(Parameters parameters, TlsWorkspace& workspace)
     : sender_(std::move(parameters.sender)),
-      workspace_(workspace),
       peer_connection_id_(parameters.peer_connection_id),
       peer_address_(parameters.peer_address),
       writer_(kAes128GcmSuite, to_unsigned_bytes(parameters.write_secret), workspace),
@@ -35,18 +42,18 @@ uint64_t DatagramPath::get_total_authentication_failures() { return total_authen
 void DatagramPath::send_packet(const Packet& packet) {
   // An exhausted key looks like a blocked path, and the connection goes on over its stream.
   if (!peer_address_ || writer_.get_record_count() >= kMaxTlsRecordsPerKey) return;
-  std::string& content = workspace_.content;
-  content.assign(1, static_cast<char>(packet.type));
-  append_varint(content, packet.received_count);
-  append_varint(content, packet.number);
-  content.append(packet.frame);
-
-  std::string& bytes = workspace_.output;
-  bytes.clear();
-  append_big_endian(bytes, peer_connection_id_);
-  append_big_endian(bytes, static_cast<uint32_t>(writer_.get_record_count()));
-  writer_.seal_record({TlsContentType::kApplicationData, content}, bytes);
-  sender_->send_datagram({*peer_address_, bytes});
+  SUBSPACE_CHECK(packet.frame.size() <= kMaxFrameBytes);
+  std::array<char, kMaxDatagramBytes> bytes;
+  auto* const header = reinterpret_cast<uint8_t*>(bytes.data());
+  boost::endian::store_big_u32(header, peer_connection_id_);
+  boost::endian::store_big_u32(header + sizeof(uint32_t), writer_.get_record_count());
+  char* const record = bytes.data() + 2 * sizeof(uint32_t);
+  char* end = record + kTlsHeaderBytes;
+  *end++ = static_cast<char>(packet.type);
+  end = write_varint(write_varint(end, packet.received_count), packet.number);
+  end += packet.frame.copy(end, kMaxFrameBytes) + kTlsTrailerBytes;
+  writer_.seal_in_place(TlsContentType::kApplicationData, {record, end});
+  sender_->send_datagram({*peer_address_, {bytes.data(), end}});
 }
 
 std::optional<Packet> DatagramPath::open_packet(const Datagram& datagram,

@@ -91,7 +91,6 @@ class DatagramPath {
   void delay_next_probe(MonotonicTime now);
 
   const std::shared_ptr<DatagramSender> sender_;
-  TlsWorkspace& workspace_;
   const uint32_t peer_connection_id_;
   bool is_validated_ = false;
   bool has_seen_reordering_ = false;

@@ -1,6 +1,7 @@
 #include "net/tls_record_cipher.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
@@ -46,17 +47,19 @@ TlsRecordCipher::~TlsRecordCipher() {
 
 void TlsRecordCipher::seal_record(Content content, std::string& output) {
   const size_t record_offset = output.size();
-  const size_t body_size = content.bytes.size() + 1;
-  output.push_back(static_cast<char>(TlsContentType::kApplicationData));
-  append_big_endian(output, kLegacyRecordVersion);
-  append_big_endian(output, static_cast<uint16_t>(body_size + kTlsTagBytes));
-  output.append(content.bytes).push_back(static_cast<char>(content.type));
-  output.append(kTlsTagBytes, '\0');
+  output.append(kTlsHeaderBytes, '\0').append(content.bytes).append(kTlsTrailerBytes, '\0');
+  seal_in_place(content.type, std::span(output).subspan(record_offset));
+}
 
-  const std::string_view record = std::string_view(output).substr(record_offset);
-  char* const body = &output[record_offset + kTlsHeaderBytes];
-  std::ranges::copy(cipher_->seal_message(describe_record(sequence_++, record, body)),
-                    body + body_size);
+void TlsRecordCipher::seal_in_place(TlsContentType type, std::span<char> record) {
+  auto* const header = reinterpret_cast<uint8_t*>(record.data());
+  header[0] = static_cast<uint8_t>(TlsContentType::kApplicationData);
+  boost::endian::store_big_u16(header + 1, kLegacyRecordVersion);
+  boost::endian::store_big_u16(header + 3, record.size() - kTlsHeaderBytes);
+  record[record.size() - kTlsTrailerBytes] = static_cast<char>(type);
+  const Aead::Tag tag = cipher_->seal_message(
+      describe_record(sequence_++, {record.data(), record.size()}, &record[kTlsHeaderBytes]));
+  std::memcpy(record.last(kTlsTagBytes).data(), tag.data(), tag.size());
 }
 
 std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record_at(uint64_t sequence,

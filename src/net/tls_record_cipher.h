@@ -22,9 +22,11 @@ enum class TlsContentType : uint8_t {
 inline constexpr size_t kTlsHeaderBytes = 5;
 inline constexpr size_t kMaxTlsContentBytes = size_t{1} << 14;
 inline constexpr size_t kTlsTagBytes = sizeof(Aead::Tag);
-// Padding counts as content (RFC 8446, section 5.4). One byte holds the content type.
+// One byte holds the content type.
+inline constexpr size_t kTlsTrailerBytes = 1 + kTlsTagBytes;
+// Padding counts as content (RFC 8446, section 5.4).
 inline constexpr size_t kMaxTlsRecordBytes =
-    kTlsHeaderBytes + kMaxTlsContentBytes + 1 + kTlsTagBytes;
+    kTlsHeaderBytes + kMaxTlsContentBytes + kTlsTrailerBytes;
 
 // RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
 inline constexpr uint64_t kMaxTlsRecordsPerKey = uint64_t{1} << 24;
@@ -57,6 +59,9 @@ class TlsRecordCipher {
 
   // Appends one record. The content has at most kMaxTlsContentBytes.
   void seal_record(Content content, std::string& output);
+  // The same for content that starts kTlsHeaderBytes into `record`, and is followed by
+  // kTlsTrailerBytes.
+  void seal_in_place(TlsContentType type, std::span<char> record);
   // Decrypts `record`, header included, into `buffer`, which is at least as long. Returns nothing
   // if the record is not authentic or not the next one.
   std::optional<Content> open_record(std::string_view record, char* buffer) {
