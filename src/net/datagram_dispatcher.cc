@@ -5,8 +5,6 @@
 #include "common/bytes.h"
 #include "common/check.h"
 #include "common/prefetch.h"
-#include "common/experiment.h"
-#include "common/prefetch_pipeline.h"
 
 namespace subspace {
 namespace {
@@ -21,20 +19,6 @@ DatagramDispatcher::DatagramDispatcher(EventLoop& loop, EntropySource entropy)
     : loop_(loop), entropy_(std::move(entropy)), targets_(loop, kDeadlineResolution) {}
 
 void DatagramDispatcher::dispatch_datagrams(std::span<const Datagram> datagrams) {
-  if (experiment::kSwitches[2]) {
-    const auto prefetch = [&](size_t index, PrefetchStage stage) {
-      const Target* target = find_target(datagrams[index]);
-      if (stage == 0) return prefetch_bytes(target, kPrefetchedTargetBytes);
-      if (target != nullptr)
-        target->prefetch_receive_state(datagrams[index].bytes.size(), static_cast<int>(stage) - 1);
-    };
-    const MonotonicTime now = loop_.get_time();
-    return run_prefetch_pipeline<1 + Target::kPrefetchLevelCount>(
-        datagrams.size(), prefetch, [&](size_t index) {
-          if (Target* target = find_target(datagrams[index]))
-            target->on_datagram(datagrams[index], now);
-        });
-  }
   for (const Datagram& datagram : datagrams) {
     prefetch_bytes(find_target(datagram), kPrefetchedTargetBytes);
   }

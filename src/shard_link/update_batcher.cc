@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "common/experiment.h"
-
 namespace subspace {
 namespace {
 
@@ -39,7 +37,7 @@ void UpdateBatcher::start_batch() {
   const Duration delay =
       round_interval_ - (clock_.get_precise_time() + kLeadTime) % round_interval_;
   timer_.start(delay);
-  loop_.pace_wakeups(kTickInterval + experiment::kSwitches[5] * 1ms, loop_.get_time() + delay);
+  loop_.pace_wakeups(kTickInterval, loop_.get_time() + delay);
 }
 
 }  // namespace subspace

@@ -5,8 +5,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/prefetch.h"
-#include "common/experiment.h"
-#include "common/prefetch_pipeline.h"
 #include "model/protocol.h"
 
 namespace subspace {
@@ -16,7 +14,7 @@ namespace {
 constexpr Duration kDeadlineSlack = 1ms;
 // A quarter of a millisecond of sends, after which requests and commits get their turn.
 constexpr size_t kFramesPerSlice = 16;
-using Batch = absl::InlinedVector<uint32_t, 64>;
+using Batch = absl::InlinedVector<uint32_t, kFramesPerSlice>;
 // Deadlines below any other, of the senders that are queued.
 constexpr MonotonicTime kImmediate = MonotonicTime::min();
 constexpr MonotonicTime kDue = kImmediate + 1ns;
@@ -91,7 +89,7 @@ DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t r
 void FrameScheduler::send_immediate_frames() {
   while (!immediate_queue_.empty()) {
     Batch batch;
-    for (; !immediate_queue_.empty() && batch.size() < kFramesPerSlice + experiment::kSwitches[1];
+    for (; !immediate_queue_.empty() && batch.size() < kFramesPerSlice;
          immediate_queue_.pop_front()) {
       const uint32_t index = immediate_queue_.front();
       if (near_queue_.get_senders().get_deadline(index) == kImmediate) batch.push_back(index);
@@ -103,24 +101,6 @@ void FrameScheduler::send_immediate_frames() {
 
 void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
   DeadlineTable<FrameSender>& senders = near_queue_.get_senders();
-  if (experiment::kSwitches[0]) {
-    const auto prefetch = [&](size_t position, PrefetchStage stage) {
-      const FrameSender* sender = senders.find_owner(indexes[position]);
-      if (sender == nullptr) return;
-      if (stage == 0) return prefetch_bytes(sender, kPrefetchedSenderBytes);
-      if (stage == 1) return sender->prefetch_direct_state();
-      if (stage == 2) sender->prefetch_indirect_state();
-      sender->prefetch_view_state(static_cast<int>(stage) - 2);
-    };
-    const MonotonicTime now = loop_.get_time();
-    return run_prefetch_pipeline<2 + Viewer::kPrefetchLevelCount>(
-        indexes.size(), prefetch, [&](size_t position) {
-          const uint32_t index = indexes[position];
-          senders.set_deadline(index, kUnscheduled);
-          far_queue_.get_senders().set_deadline(index, kUnscheduled);
-          if (FrameSender* sender = senders.find_owner(index)) sender->send_frame(now);
-        });
-  }
   for (const uint32_t index : indexes)
     prefetch_bytes(&senders.get_owner(index), kPrefetchedSenderBytes);
   for (const uint32_t index : indexes) senders.get_owner(index).prefetch_direct_state();
@@ -183,7 +163,7 @@ void FrameScheduler::DeadlineQueue::send_due_frames() {
   const MonotonicTime now = scheduler_.loop_.get_time();
   if (first_bucket_time_ <= now) collect_due_senders(now + kDeadlineSlack);
   Batch batch;
-  for (; !due_senders_.empty() && batch.size() < kFramesPerSlice + experiment::kSwitches[1]; due_senders_.pop_front()) {
+  for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
     // An immediate frame may have taken its place, which is late all the same.
     if (this == &scheduler_.near_queue_) scheduler_.on_deadline_served_(now - deadline);

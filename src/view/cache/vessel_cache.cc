@@ -101,29 +101,6 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now
   }
 }
 
-void VesselCache::prefetch_run(const FeedRun& run, size_t stage, MonotonicTime now) const {
-  constexpr size_t kMaxPrefetchedObserverCount = 16;
-  if (stage == 0) return vessels_.prefetch(run.header.vessel);
-  // A contact seldom concerns the vessel's observers.
-  if (stage > 1 && run.header.cause == RunCause::kContact) return;
-  const HeldVessel* vessel = find_vessel(run.header.vessel);
-  if (stage == 1 || vessel == nullptr) return prefetch_object(vessel);
-  if (stage == 2) {
-    vessel->timeline.prefetch_head();
-    __builtin_prefetch(vessel->attributes.get());
-  } else if (stage == 3) {
-    prefetch_bytes(vessel->timeline.find_head(), HeldVersion::kPrefetchBytes);
-    if (vessel->timeline.is_full()) vessel->timeline.prefetch_expired_versions(now);
-  }
-  size_t count = 0;
-  for (const auto& [observer, index, is_muted] : vessel->observers) {
-    if (is_muted) continue;
-    stage == 2 ? prefetch_bytes(observer, VesselObserver::kWriteBytes)
-               : observer->prefetch_write(index, static_cast<int>(stage) - 3);
-    if (++count == kMaxPrefetchedObserverCount) return;
-  }
-}
-
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
   HeldVessel* found = find_vessel(run.header.vessel);
   if (found == nullptr) return true;

@@ -94,7 +94,6 @@ class VesselCache {
   // Null if `vessel` is not held.
   HeldVessel* find_vessel(VesselId vessel) const;
   // Overlaps the cache misses of applying about a dozen runs.
-  void prefetch_run(const FeedRun& run, size_t stage, MonotonicTime now) const;
   void prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const;
   // Returns false if `run` is malformed.
   bool apply_run(const FeedRun& run, MonotonicTime now);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/experiment.h"
-
 #include "common/log.h"
 #include "common/time_slice.h"
 
@@ -81,7 +79,7 @@ bool FeedIntake::run_step(Feed& feed) {
 
   ByteReader reader(std::string_view(update.runs()).substr(entry.applied_run_bytes));
   runs_.clear();
-  while (!reader.is_empty() && runs_.size() < kRunsPerStep + experiment::kSwitches[4]) {
+  while (!reader.is_empty() && runs_.size() < kRunsPerStep) {
     if (!read_run(reader, runs_.emplace_back())) return false;
   }
   entry.applied_run_bytes = update.runs().size() - reader.get_remainder().size();

@@ -1,6 +1,5 @@
 #include "view/feeds/subscriptions.h"
 
-#include "common/experiment.h"
 #include "model/version.h"
 
 namespace subspace {
@@ -120,13 +119,7 @@ bool Subscriptions::apply_lagging_scenes(Feed& feed, const internal::FeedUpdate&
 bool Subscriptions::apply_runs(const Feed& feed, std::span<const FeedRun> runs, MonotonicTime now) {
   constexpr size_t kBatchSize = 12;
   for (size_t index = 0; index < runs.size(); ++index) {
-    if (experiment::kSwitches[3]) {
-      for (size_t step = index == 0 ? 0 : index + 7; step <= index + 7; ++step) {
-        for (size_t stage = 0; stage < 7; ++stage) {
-          if (step - stage < runs.size()) cache_.prefetch_run(runs[step - stage], stage, now);
-        }
-      }
-    } else if (index % kBatchSize == 0)
+    if (index % kBatchSize == 0)
       cache_.prefetch_runs(runs.subspan(index, std::min(kBatchSize, runs.size() - index)), now);
     const FeedRun& run = runs[index];
     if (feeds_.find_feed(run.header.vessel) != &feed) continue;
