@@ -39,6 +39,7 @@
 | [event-stream](decisions/event-stream.md) | The event stream, and operators' writes |
 | [feed-credit](decisions/feed-credit.md) | Feeds with credit |
 | [gateway-cost](decisions/gateway-cost.md) | What a gateway's CPU is spent on |
+| [gateway-ticks](decisions/gateway-ticks.md) | Gateway loops that wake at fixed ticks |
 | [flight-plans](decisions/flight-plans.md) | Flight plans |
 | [gateway-layout](decisions/gateway-layout.md) | Few data nodes, and gateways by site |
 | [history](decisions/history.md) | Storing vessel history |
