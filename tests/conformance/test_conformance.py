@@ -179,7 +179,8 @@ async def test_station_gains_a_module_and_sells(player):
     assert view[hub][0].attributes.modules[0].pose.y_mm == -7
     assert view[ship][0].attributes.cargo[0].quantity == 20
     part = (await player.send(v1.Split(vessel_id=hub, module_id=module))).write.vessel_id
-    assert (await player.send(v1.GetVessel(vessel_id=part))).vessel.version.attributes.port_count == 2
+    record = (await player.send(v1.GetVessel(vessel_id=part))).vessel
+    assert record.version.attributes.port_count == 2
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
