@@ -65,6 +65,7 @@ Single runs at low priority on a saturated 32-core machine, so the latencies are
 | `test_stations.py`, 500 subspaces a day apart | After one trade in the latest, all 499 other trades get `PARADOX`, and all 2,000 purchases succeed. |
 | `game_rules --scale 0.01`, ten faults | No violation; 108 merges, 91 splits and 1,959 purchases checked. |
 | Simulator, seeds 1 to 160 | 159 pass, with 266 merges, 202 splits and 769 purchases checked. |
+| Seeds 201 to 440, with authority and searches in the workload | All pass, with 375 merges, 268 splits and 1,046 purchases checked. |
 | Seed 111 | Fails liveness: a landing took 1.06 s. With `max_view_size` 3 its scene's member limit doubled from 6 to 48, in four queries one after another. No new request is involved, but a split adds a vessel at the same position. |
 | Planted bugs `merge_doubles_cargo` and `purchase_reads_the_future`, together | `conservation` in 10 and `no-future` in 3 of 20 seeds. |
 | `ViewKeepsAVesselWhileItsLegStarts` | The previous checker accepts its faulty history; this one reports it. |
