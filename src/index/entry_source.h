@@ -6,7 +6,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "index/index_entry.h"
+#include "index/entry_filter.h"
 #include "index/probe.h"
 
 namespace subspace {
@@ -39,6 +39,15 @@ class CandidateSource {
   virtual void visit_fitted_candidates(const Tube& query, CandidateVisitor visit) const {
     DecodedEntries storage;
     visit_candidates(query, make_shell_probe(), storage, visit);
+  }
+
+  // The same for the entries that share the body and a time of `query`, and pass `filter`. `visit`
+  // may narrow the slots of `filter`. Returns how many rows it has skipped one by one.
+  virtual size_t visit_filtered_candidates(const Tube& query, const EntryFilter& filter,
+                                           CandidateVisitor visit) const {
+    DecodedEntries storage;
+    visit_candidates(query, make_shell_probe(filter.get_distances()), storage, visit);
+    return 0;
   }
 };
 

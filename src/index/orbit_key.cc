@@ -47,6 +47,14 @@ void set_phase(OrbitKey& key, const Conic& conic, double mu, double eccentricity
 
 }  // namespace
 
+Vector3 get_orbit_normal(const Conic& conic) {
+  const auto& [position, velocity] = conic.get_initial_state();
+  const Vector3 momentum = conic.get_angular_momentum();
+  if (dot(momentum, momentum) <= 1e-14 * dot(position, position) * dot(velocity, velocity))
+    return {};
+  return momentum * (1 / norm(momentum));
+}
+
 OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube) {
   const Body& body = system.get_body(tube.reference.body);
   const Conic conic = make_conic(body, tube.reference);
@@ -66,10 +74,7 @@ OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube) {
     return key;
   }
   const Vector3 momentum = conic.get_angular_momentum();
-  // A radial orbit has no plane. Its normal stays zero, which passes the plane filter.
-  if (dot(momentum, momentum) > 1e-14 * dot(position, position) * dot(velocity, velocity)) {
-    key.set_vector(kAxisX, momentum * (1 / norm(momentum)));
-  }
+  key.set_vector(kAxisX, get_orbit_normal(conic));
   key.set_vector(kEccentricityX, eccentricity_vector);
   key[kEccentricity] = eccentricity;
   key[kSemiLatusRectum] = dot(momentum, momentum) / body.mu;

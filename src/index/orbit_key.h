@@ -40,6 +40,11 @@ using KeyBlock = Block<KeyColumn>;
 // Bounds the error of frequency * time, in radians per turn.
 inline constexpr double kPhaseErrorPerTurn = 3e-13;
 
+class Conic;
+
+// A radial orbit has no plane. Its normal is zero, which passes the plane filter.
+Vector3 get_orbit_normal(const Conic& conic);
+
 OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube);
 
 // Bounds the angle between the longitude of a reference in its orbital plane and the azimuth, about

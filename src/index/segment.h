@@ -19,12 +19,17 @@ class Segment final : public EntrySource {
   void visit_fitted_candidates(const Tube& /*query*/, CandidateVisitor visit) const override {
     visit(fitted_entries_);
   }
+  size_t visit_filtered_candidates(const Tube& query, const EntryFilter& filter,
+                                   CandidateVisitor visit) const override;
   bool may_contain(VesselRange range) const override;
   bool is_indexed() const override { return true; }
 
  private:
   SegmentArrays arrays_;
   EntryPointers fitted_entries_;
+  // Parallel to the entries, which are 40 times as large.
+  std::vector<uint8_t> kind_masks_;
+  std::vector<Slot> entry_slots_;
   std::bitset<size_t{1} << kSlotBits> slots_;
 };
 

@@ -98,9 +98,14 @@ std::string compare_with_brute_force(const std::vector<SearchedVessel>& vessels,
   std::vector<std::pair<double, VesselId>> expected;
   for (const SearchedVessel& vessel : vessels) {
     if (vessel.id.value == search.vessel_id() || !has_kind(search.kinds(), vessel.kind)) continue;
-    const double distance_m = sample_min_distance(own, Propagator(get_system(), vessel.motion),
-                                                  {time, time + Milliseconds(search.duration_ms())},
-                                                  search.max_distance_m());
+    const Propagator other(get_system(), vessel.motion);
+    if (std::max(other.get_conic().get_periapsis() - own.get_conic().get_apoapsis(),
+                 own.get_conic().get_periapsis() - other.get_conic().get_apoapsis()) >
+        search.max_distance_m()) {
+      continue;
+    }
+    const double distance_m = sample_min_distance(
+        own, other, {time, time + Milliseconds(search.duration_ms())}, search.max_distance_m());
     if (distance_m <= search.max_distance_m()) expected.emplace_back(distance_m, vessel.id);
   }
   std::ranges::sort(expected);

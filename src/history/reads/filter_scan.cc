@@ -12,22 +12,26 @@ FilterScan::FilterScan(const SolarSystem& system, ListingQuery query,
     : system_(system),
       query_(std::move(query)),
       body_(system.get_body(std::get<BodyId>(query_.filter))),
-      shard_ranges_(std::move(shard_ranges)) {
+      shard_ranges_(std::move(shard_ranges)),
+      filter_(query_.conditions.make_entry_filter(body_)) {
+  if (!shard_ranges_.empty()) {
+    filter_.first_slot = get_slot(std::max(query_.after_vessel, shard_ranges_.front().first));
+    filter_.last_slot = get_slot(shard_ranges_.back().last);
+  }
   body_tubes = {make_body_tube(body_, query_.time)};
 }
 
 void FilterScan::search_source(const CandidateSource& source,
                                absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
-  const RadialRange distances = query_.conditions.get_distances(body_);
-  if (distances.low > distances.high) return;
-  DecodedEntries storage;
-  source.visit_candidates(body_tubes[0], make_shell_probe(distances), storage,
-                          [&](const EntryPointers& entries) {
-                            cost += kIndexEntryCost * std::ssize(entries);
-                            for (const IndexEntry* entry : entries) {
-                              if (may_select(*entry) && is_eligible(*entry)) add_candidate(*entry);
-                            }
-                          });
+  if (shard_ranges_.empty() || filter_.get_distances().low > filter_.get_distances().high) return;
+  const auto add_candidates = [&](const EntryPointers& entries) {
+    cost += kIndexEntryCost * std::ssize(entries);
+    for (const IndexEntry* entry : entries) {
+      if (may_select(*entry) && is_eligible(*entry)) add_candidate(*entry);
+    }
+  };
+  const size_t row_count = source.visit_filtered_candidates(body_tubes[0], filter_, add_candidates);
+  cost += kIndexRowCost * static_cast<int64_t>(row_count);
 }
 
 bool FilterScan::may_select(const IndexEntry& entry) {
@@ -44,8 +48,7 @@ bool FilterScan::may_select(const IndexEntry& entry) {
   // A fitted tube bounds only the position.
   cost += kOrbitTestCost / 5;
   const double distance_m = norm(propagate(system_, tube.reference, query_.time).position);
-  return filter.get_distances(body_).overlaps(
-      {distance_m - tube.radius_m, distance_m + tube.radius_m});
+  return filter_.get_distances().overlaps({distance_m - tube.radius_m, distance_m + tube.radius_m});
 }
 
 void FilterScan::add_candidate(const IndexEntry& entry) {
@@ -58,6 +61,7 @@ void FilterScan::add_candidate(const IndexEntry& entry) {
   const auto truncate = [this](const std::set<VesselId>& vessels, size_t limit) {
     if (vessels.size() <= limit) return;
     last_vessel_ = *std::next(vessels.rbegin());
+    filter_.last_slot = get_slot(*last_vessel_);
     for (std::set<VesselId>* kept : {&candidates_, &matches_})
       kept->erase(kept->upper_bound(*last_vessel_), kept->end());
   };

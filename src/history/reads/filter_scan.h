@@ -28,6 +28,7 @@ class FilterScan final : public IndexScan {
   const ListingQuery query_;
   const Body& body_;
   const std::vector<VesselRange> shard_ranges_;
+  EntryFilter filter_;
   // Neither has a vessel after `last_vessel_`. The second has those that are almost sure to be
   // selected.
   std::set<VesselId> candidates_;

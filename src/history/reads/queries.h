@@ -121,6 +121,7 @@ struct ApproachPage {
 };
 
 // Estimates, from journal/decisions/searches.md. A version may have to be read from the store.
+inline constexpr Duration kIndexRowCost = 2ns;
 inline constexpr Duration kIndexEntryCost = 25ns;
 inline constexpr Duration kProbeCost = 50us;
 inline constexpr Duration kOrbitTestCost = 1500ns;

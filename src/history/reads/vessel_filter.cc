@@ -23,24 +23,32 @@ VesselFilter::VesselFilter(const v1::ListVessels& listing)
   read_bounds(listing.periapsis_altitude_m(), periapsis_altitude_m_);
   read_bounds(listing.apoapsis_altitude_m(), apoapsis_altitude_m_);
   const v1::Bounds& inclination = listing.inclination_deg();
+  constexpr double kRounding = 1e-15;
   if (inclination.has_min())
-    inclination_cosine_.max = make_rotation(inclination.min() / 360).cosine;
+    inclination_cosine_.max = make_rotation(inclination.min() / 360).cosine + kRounding;
   if (inclination.has_max())
-    inclination_cosine_.min = make_rotation(inclination.max() / 360).cosine;
+    inclination_cosine_.min = make_rotation(inclination.max() / 360).cosine - kRounding;
 }
 
-RadialRange VesselFilter::get_distances(const Body& body) const {
-  return {std::max(body.radius_m + periapsis_altitude_m_.min, 0.),
-          std::clamp<double>(body.radius_m + apoapsis_altitude_m_.max, 0, kUnbounded)};
+EntryFilter VesselFilter::make_entry_filter(const Body& body) const {
+  const auto make_radial_range = [&](const Range& altitude_m) {
+    return RadialRange{std::max(body.radius_m + altitude_m.min, 0.),
+                       std::clamp<double>(body.radius_m + altitude_m.max, 0, kUnbounded)};
+  };
+  EntryFilter filter{.kind_mask = kind_mask_};
+  if (has_bounds_) {
+    filter.orbit = {make_radial_range(periapsis_altitude_m_),
+                    make_radial_range(apoapsis_altitude_m_), inclination_cosine_.min,
+                    inclination_cosine_.max};
+  }
+  return filter;
 }
 
 bool VesselFilter::selects_orbit(const Body& body, const Motion& motion) const {
   if (!has_bounds_) return true;
   if (motion.is_landed) return false;
   const Conic conic = make_conic(body, motion);
-  const Vector3 momentum = conic.get_angular_momentum();
-  const double length = norm(momentum);
-  return inclination_cosine_.contains(length > 0 ? momentum.z / length : 1) &&
+  return inclination_cosine_.contains(get_orbit_normal(conic).z) &&
          periapsis_altitude_m_.contains(conic.get_periapsis() - body.radius_m) &&
          apoapsis_altitude_m_.contains(conic.get_apoapsis() - body.radius_m);
 }

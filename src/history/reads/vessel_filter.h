@@ -3,8 +3,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "index/index_entry.h"
-#include "index/orbit_key.h"
+#include "index/entry_filter.h"
 #include "model/version.h"
 
 namespace subspace {
@@ -26,8 +25,8 @@ class VesselFilter {
   bool is_empty() const { return kind_mask_ == kAllKindsMask && !has_bounds_; }
   uint8_t get_kind_mask() const { return kind_mask_; }
   bool has_bounds() const { return has_bounds_; }
-  // A vessel on a selected orbit never leaves it.
-  RadialRange get_distances(const Body& body) const;
+  // Without its slots.
+  EntryFilter make_entry_filter(const Body& body) const;
 
   bool selects_orbit(const Body& body, const Motion& motion) const;
   // `version` is in effect at `time`.
