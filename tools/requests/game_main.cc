@@ -104,6 +104,7 @@ class GameBenchmark {
 
   // Each vessel is updated five times a second. A time counts from when its update was due.
   void fly_fleet(size_t fleet_size, std::chrono::seconds duration) {
+    service_.log_in().value();
     Client& client = service_.get_client();
     std::vector<SearchedVessel> fleet(fleet_size);
     const auto await_replies = [&](size_t max_count) {
@@ -149,9 +150,22 @@ class GameBenchmark {
     fmt::print("{} updates in {:.1f} s, {} refused\n", times_ms.size(),
                (std::chrono::steady_clock::now() - start_time) / 1.0s, refusal_count);
     print_quantiles("update of the fleet", std::move(times_ms));
+    time_search_in_past(fleet.front().id, client.get_time() - Milliseconds(duration) / 2);
   }
 
  private:
+  // Each vessel of the fleet has moved again since `time`, so the search reads its version.
+  void time_search_in_past(VesselId vessel, UniverseTime time) {
+    auto request = parse_message<v1::FindApproachesAtTime>(
+        "search { duration_ms: 10800000 max_distance_m: 10000 }");
+    request.mutable_search()->set_vessel_id(vessel.value);
+    request.set_time(time.value);
+    std::vector<double> times_ms(10);
+    for (double& time_ms : times_ms)
+      time_ms = measure_ms([&] { operator_.call_operator(request).value(); });
+    print_quantiles("approaches in 3 h, in the fleet's past", std::move(times_ms));
+  }
+
   ClientOptions make_options(const Identity& identity) const {
     return {.addresses = cluster_.list_client_addresses(),
             .token = cluster_.sign_token(identity),
