@@ -23,7 +23,10 @@ ApproachScan::ApproachScan(const SolarSystem& system, ApproachQuery query)
       arcs_.push_back(
           {tubes_.size(), interval,
            make_probes(PreparedTube(system, {tube.reference, query_.max_distance_m, interval}))});
-      cost += kProbeCost * std::ssize(arcs_.back().probes);
+      Arc& arc = arcs_.back();
+      arc.middle_time = start + (interval.end - start) / 2;
+      arc.middle_state = propagate_without_thrust(system, tube.reference, arc.middle_time);
+      cost += kProbeCost * std::ssize(arc.probes);
     }
     tubes_.emplace_back(system, tube);
   }
@@ -62,6 +65,34 @@ void ApproachScan::search_source(const CandidateSource& source,
   }
 }
 
+// From one state each: two falling vessels move in a straight line relative to each other, except
+// for the tide, which is at most `gradient` times their distance.
+bool ApproachScan::may_approach(const Arc& arc, const PreparedTube& other) const {
+  // With gradient t^2 up to this, the distance stays below kMaxGrowth times its linear bound.
+  constexpr double kMaxTide = 0.2;
+  constexpr double kMaxGrowth = 1.11;
+  const PreparedTube& own = tubes_[arc.tube_index];
+  if (own.get_tube().reference.is_landed || other.get_tube().reference.is_landed) return true;
+  const StateVector state = other.get_state(arc.middle_time);
+  const MotionBounds own_bounds = own.compute_bounds(arc.middle_state);
+  const MotionBounds other_bounds = other.compute_bounds(state);
+  const double half_s = to_seconds(arc.interval.end - arc.middle_time);
+  const Vector3 offset = state.position - arc.middle_state.position;
+  const Vector3 velocity = state.velocity - arc.middle_state.velocity;
+  const double max_distance_m = kMaxGrowth * (norm(offset) + norm(velocity) * half_s);
+  const double radius_m = std::min(own_bounds.min_distance_m, other_bounds.min_distance_m);
+  // The lowest point of the line between them. It is NaN if they may be on opposite sides.
+  const double lowest_m = std::sqrt(radius_m * radius_m - max_distance_m * max_distance_m / 4);
+  const double tide = 2 * own.get_body().mu / (lowest_m * lowest_m * lowest_m) * half_s * half_s;
+  if (!(tide <= kMaxTide) || std::min(own_bounds.horizon_s, other_bounds.horizon_s) < half_s)
+    return true;
+  const double speed_squared = dot(velocity, velocity);
+  const double time_s =
+      speed_squared > 0 ? std::clamp(-dot(offset, velocity) / speed_squared, -half_s, half_s) : 0;
+  return norm(offset + velocity * time_s) - tide / 2 * max_distance_m <=
+         query_.max_distance_m + kContactToleranceM;
+}
+
 void ApproachScan::test_entry(const IndexEntry& entry, const Arc& arc,
                               absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
   const PreparedTube& own = tubes_[arc.tube_index];
@@ -69,12 +100,14 @@ void ApproachScan::test_entry(const IndexEntry& entry, const Arc& arc,
   const bool is_static = reference.is_landed && own.get_tube().reference.is_landed;
   if ((is_static && arc.interval.start != own.get_tube().interval.start) || !is_eligible(entry))
     return;
+  cost += kOrbitTestCost / 2;
+  const PreparedTube other(system_, {reference, 0, query_.interval});
+  if (!may_approach(arc, other)) return;
   cost += kOrbitTestCost;
-  const TimeInterval interval{query_.interval.start,
-                              predict_trajectory_end(system_, reference).time};
-  const double distance_m =
-      find_closest_approach(own, PreparedTube(system_, {reference, 0, interval}), arc.interval)
-          .distance_m;
+  const TimeInterval interval{
+      arc.interval.start,
+      std::min(arc.interval.end, predict_trajectory_end(system_, reference).time)};
+  const double distance_m = find_closest_approach(own, other, interval).distance_m;
   if (distance_m > query_.max_distance_m) return;
   double& min_distance_m = min_distances_m_.try_emplace(entry.vessel, distance_m).first->second;
   min_distance_m = std::min(min_distance_m, distance_m);

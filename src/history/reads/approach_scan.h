@@ -34,9 +34,12 @@ class ApproachScan final : public IndexScan {
     size_t tube_index = 0;
     TimeInterval interval;
     std::vector<Probe> probes;
+    UniverseTime middle_time;
+    StateVector middle_state;
   };
 
   bool may_select(const IndexEntry& entry, BodyId body) const;
+  bool may_approach(const Arc& arc, const PreparedTube& other) const;
   void test_entry(const IndexEntry& entry, const Arc& arc,
                   absl::FunctionRef<bool(const IndexEntry&)> is_eligible);
 
