@@ -11,6 +11,7 @@
 | [account-budgets](decisions/account-budgets.md) | Budgets that belong to the account |
 | [address-changes](decisions/address-changes.md) | Nodes that return with new addresses |
 | [admission-control](decisions/admission-control.md) | When to refuse a login |
+| [authority](decisions/authority.md) | Authority and service accounts |
 | [background-scheduling](decisions/background-scheduling.md) | What takes an event loop's CPU |
 | [backup](decisions/backup.md) | Backups |
 | [bot-handshakes](decisions/bot-handshakes.md) | The bots' TLS handshakes |
@@ -73,6 +74,7 @@
 | [shard-outage](decisions/shard-outage.md) | A shard without a quorum |
 | [shared-tables](decisions/shared-tables.md) | One table per scene and subspace |
 | [simulated-environment](decisions/simulated-environment.md) | The simulated environment |
+| [searches](decisions/searches.md) | Filtered listings, closest approaches and privacy |
 | [simulator](decisions/simulator.md) | The simulator |
 | [slow-nodes](decisions/slow-nodes.md) | Load leaves a slow node |
 | [sparse-huge-pages](decisions/sparse-huge-pages.md) | The gaps of sparse huge pages |

@@ -20,7 +20,7 @@ over all of them in the store.
 
 The first listing after each checkpoint still scans the store.
 
-## A listing beside docked visitors: not fixed
+## A listing beside docked visitors
 
 100 players list an empty body while 10,000 vessels are docked at another. That takes 41 empty pages.
 
@@ -36,6 +36,10 @@ A visitor's shard does not know its host's body, so every visitor is a candidate
 | The node drops visitors whose host it also holds | It works only where one scene loop has both shards, and still reads each visitor. |
 | The gateway first reads pairs of visitor and host, and then excludes the visitors elsewhere | By estimate half the CPU, for a second path through the listing's consistency rules. |
 | A host that changes its body tells its visitors' shards, which index them by body | The only one whose cost follows the result. It changes the rules, must cover predicted escapes, and needs a migration. |
+| After a page that was mostly visitors elsewhere, the gateway asks for the hosts at other bodies, and the nodes skip their visitors (chosen) | Each shard keeps its hosts and visitors in memory. It is only a hint, so the consistency rules stay as they are. |
+
+A visitor is skipped only if its dock was decided before the host was read. The same listing now takes one page, with a p50 of 46 ms and at most 70 ms, beside 11 ms without docked
+vessels (one run, on a 32-core machine with a load of 45). The cost of 100 such listings was below the noise of the bystanders' CPU time. It still grows with the number of hosts.
 
 ## A lone read
 

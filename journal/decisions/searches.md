@@ -1,0 +1,60 @@
+# Filtered listings, closest approaches and privacy
+
+## Problem
+
+A map of 200,000 vessels took over 90 s to list, because a client had to read all to show a few.
+
+## Filters
+
+| option | verdict |
+|---|---|
+| Filter the scan of memberships | It reads every version at the body. Kept for an owner's fleet. |
+| Memberships by kind | Released data needs a migration, and orbits are not covered. Not built. |
+| The tubes in effect at the time (chosen) | The past, legs and escapes are there already. A head's tube gains its kind; a closed tube has none, and the head tells it. |
+
+Pages are in id order and the index is not, so each page scans again and keeps the lowest ids. The first version passed every entry at the body to the scan, 120 bytes each.
+The second prunes the trees by distance and inclination, and tests 3 bytes per row for the kind and the slot, and then the key's columns.
+
+## Approaches
+
+The index holds what really happened after the player's time, so an ordinary query of the next hours would reveal the future, and miss what the player's own versions predict.
+The search runs the probes of the next hours against the tubes that contain the player's time. The keys hold for all times, so the filters did not change.
+
+- A fitted tube bounds the position and not the velocity. Any pruning by it would make the answer depend on later writes, so each such vessel is read. That is the slow case below.
+- The legs of a superseded plan are in no tube. Counting only those of heads would reveal which plans are replaced later, so other vessels count until their next leg.
+
+## Results
+
+2 million vessels, all around the Earth with a periapsis of 200 to 1,200 km, which is denser than `steady`. Three nodes on a 32-core machine with a load of 40 to 50, no profile guidance,
+30 requests each in one run (`subspace-game-requests --vessel-count 2000000`). Cells are the median and the slowest in ms, and the CPU of all nodes per request.
+
+| request | first version | with columns, two runs |
+|---|---|---|
+| a page of 1,918 stations | 72, 97 | 9, 23 and 9, 17 |
+| a page of 501,043 ships | 80, 109; 88 | 27, 36; 45 and 18, 34; 37 |
+| a page of 848 by inclination | 167, 254; 168 | 7, 16; 23 and 4, 11; 13 |
+| a page of 2,678 by altitude | 54, 94; 41 | 23, 37; 42 and 15, 24; 31 |
+
+| approaches | exact test for each candidate, two runs | after a test from one propagation |
+|---|---|---|
+| 1 h, 10 km | 46, 83; 37 and 56, 89; 70 | 27, 44; 47 |
+| 3 h, 10 km | 107, 178; 95 and 129, 228; 126 | 52, 114; 72 |
+| 12 h, 100 km | 1,313, 2,252; 1,430 and 1,213, 2,773; 1,513 | 664, 1,706; 971 |
+| 3 h, 10 km, in the past of 10,000 moving vessels in one shard | 539, 833 | 433, 458 |
+
+The last run had a lower load (35), which explains part of its gain: the unchanged listings took 20 to 40% less CPU in it.
+Every page was compared with brute force, and in the first run one search of each size. The last two rows miss the aim of 100 ms. Each node filters all vessels that it holds but answers for a third of them;
+a mask of slots before the filters would save that. A radius that shrinks to the nearest results so far would help wide searches.
+
+The charges are estimates from these runs: 2 ns per row, 25 ns per entry, 50 µs per probe, 0.75 µs per first test, 1.5 µs per exact test and 10 µs per version.
+
+## Privacy
+
+Both flags are in the access policy, so they need no read of the owner's account, and have a history like any attribute. A gateway holds a second encoding without the cargo, and chooses
+per reader. Groups do not count, because a change of membership would have to send versions again.
+
+Leaks that a review of the paths found, each with a test:
+
+- A trade checked the host's stock before the buyer's payment, so a buyer without goods could measure the stock for free. And the message stated it.
+- A page's cursor was the id of its last candidate, which may be unlisted. A player's cursor now falls back to the last returned vessel or to the end of a slot; if neither advances, the gateway reads on.
+- A listing by body states each owner, so hiding only the listing by owner would hide nothing.
