@@ -24,3 +24,7 @@ Two tests of growth start from two nodes instead of one. The two stand-alone rep
 nodes were ready, and one listed other vessels than the rest. A node whose released disk lists no other data node now exits when a peer shows a grown cluster, before it stores that
 topology. An old disk that never forked exits too, since nothing tells the two apart any more. It rejoins empty.
 If the fork had reached a higher topology version, the peers adopted it instead and stopped serving. They now refuse a one-node topology that lists neither them nor their removal.
+
+**Considered again, for orchestrators.** 3f07c25 documented this growth, so its refusal is a break, with the upgrade step in the changelog. One more option was weighed: allow `add` once the node's
+configuration says that it must never serve alone. That moves the evidence out of the data directory, but an image of the whole machine brings the old configuration back with the old disk, and then serves
+outdated data. It would not pass the two reproductions either, which change no configuration. The refusal stays.
