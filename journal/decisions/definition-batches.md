@@ -19,6 +19,13 @@ progress at a time, and a node read two.
 A batch to a data node is best effort. Whatever it lacks is read singly, after a barrier, with retries and the object store. That
 one fallback covers a lagging replica, a lost shard and a cold block, and none of them delays the other definitions of the batch.
 
+## The check
+
+The checker first accepted any definition that a named vessel had ever had in the player's past, because the view may lag. That let a superseded one pass. The contract is
+exact, though: the server answers from the versions that it has sent. `DefinitionBatchCheck` therefore collects the versions that the recorded view holds between the request and the reply, and accepts only
+their definitions. The checks of views bound how old those versions are. The server needed no change. Three planted cases must fail: a definition that was superseded before the request, one that the view
+has not received yet, and one of a vessel that is not in view.
+
 ## Measurements
 
 `realistic --scale 0.05` (3,000 players), three nodes on three CPUs of a busy 32-core machine, the same bots for both

@@ -1,6 +1,7 @@
 #include "checker/chat_check.h"
 #include "checker/checks.h"
 #include "checker/clock_check.h"
+#include "checker/definition_batch_check.h"
 #include "checker/grant_check.h"
 #include "checker/reply_check.h"
 #include "checker/stamp_check.h"
@@ -16,6 +17,7 @@ struct ConnectionChecks {
       : time(run, connection, findings),
         grant(run, connection, findings),
         view(run, connection, clock, samples, findings),
+        definitions(run, connection, findings),
         chat(run, connection.player_id, findings),
         stamp(run, connection, clock, findings) {}
 
@@ -23,6 +25,7 @@ struct ConnectionChecks {
   TimeCheck time;
   GrantCheck grant;
   ViewCheck view;
+  DefinitionBatchCheck definitions;
   ChatReaderCheck chat;
   StampCheck stamp;
 };
@@ -66,6 +69,8 @@ class FrameChecker final : public StreamVisitor {
     if (request.has_join_channel())
       checks->chat.on_join_sent(request.request_id(), request.join_channel());
     if (request.has_leave_channel()) checks->chat.on_leave_sent(request.leave_channel());
+    if (request.has_get_view_definitions())
+      checks->definitions.on_request_sent(request, checks->view.get_view());
     if (request.has_track()) checks->view.on_track_sent(request.request_id(), header.real_time);
     if (request.has_set_focus())
       checks->view.on_focus_sent(request.set_focus().focus(), header.real_time);
@@ -106,6 +111,7 @@ class FrameChecker final : public StreamVisitor {
   void check_replies(const Connection& connection, const Read& read, const RecordedFrame& frame,
                      ConnectionChecks& checks) {
     checks.stamp.on_frame(read, frame);
+    checks.definitions.on_frame(read, frame);
     for (const v1::Reply& reply : frame.replies) {
       const Outcome* request = connection.find_outcome(reply.request_id());
       if (request == nullptr) continue;

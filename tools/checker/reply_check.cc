@@ -165,14 +165,6 @@ void scan_listing(const Run& run, const SentRequest& sent, const v1::VesselPage&
   }
 }
 
-bool may_have_definition(const Candidates& candidates, const v1::Definition& definition) {
-  return candidates.has_gap ||
-         std::ranges::any_of(candidates.versions, [&](const Version& version) {
-           return version.message == nullptr ||
-                  version.message->attributes().definition_hash() == definition.hash();
-         });
-}
-
 void check_definition(const Run& run, const SentRequest& sent, const v1::Definition& definition,
                       Read read, Findings& findings) {
   const Vessel* vessel = run.find_vessel(sent.content.get_definition().vessel_id());
@@ -189,33 +181,15 @@ void check_definition(const Run& run, const SentRequest& sent, const v1::Definit
   }
 }
 
-// The view that selects these definitions may lag or be incomplete, so any earlier version may
-// have named one. The checks of views cover their freshness.
-void check_definition_batch(const Run& run, const SentRequest& sent,
-                            const v1::DefinitionBatch& batch, Read read, Findings& findings) {
-  read.barrier = MonotonicTime::min();
-  read.lag_ms = read.time;
-  const auto& vessel_ids = sent.content.get_view_definitions().vessel_ids();
-  auto vessel_id = vessel_ids.begin();
-  for (const v1::Definition& definition : batch.definitions()) {
-    findings.add_count("definitions");
-    if (definition.hash() != definition.content()) {
-      findings.report(kDurable, "{} returned content that does not match its hash", describe(sent));
-    }
-    vessel_id = std::find_if(vessel_id, vessel_ids.end(), [&](uint64_t id) {
-      const Vessel* vessel = run.find_vessel(id);
-      return vessel == nullptr ||
-             may_have_definition(find_candidates(run, *vessel, read), definition);
-    });
-    if (vessel_id == vessel_ids.end()) {
-      return findings.report(
-          kNoFuture, "{} returned a definition that none of its remaining vessels has by time {}",
-          describe(sent), read.time);
-    }
-  }
-}
-
 }  // namespace
+
+bool may_have_definition(const Candidates& candidates, const v1::Definition& definition) {
+  return candidates.has_gap ||
+         std::ranges::any_of(candidates.versions, [&](const Version& version) {
+           return version.message == nullptr ||
+                  version.message->attributes().definition_hash() == definition.hash();
+         });
+}
 
 void check_reply(const Run& run, const Connection& connection, const Outcome& request,
                  const v1::Reply& reply, const Read& frame, Findings& findings) {
@@ -241,7 +215,6 @@ void check_reply(const Run& run, const Connection& connection, const Outcome& re
                      is_sampled(run, sent), findings);
   }
   if (reply.has_definition()) check_definition(run, sent, reply.definition(), frame, findings);
-  check_definition_batch(run, sent, reply.definitions(), frame, findings);
 }
 
 }  // namespace subspace::checker

@@ -4,7 +4,10 @@
 
 namespace subspace::checker {
 
-// Checks a reply to a player, other than a chat result. `frame` describes the frame that held it.
+bool may_have_definition(const Candidates& candidates, const v1::Definition& definition);
+
+// Checks a reply to a player, other than a chat result or a batch of definitions. `frame` describes
+// the frame that held it.
 void check_reply(const Run& run, const Connection& connection, const Outcome& request,
                  const v1::Reply& reply, const Read& frame, Findings& findings);
 

@@ -23,6 +23,8 @@ class ViewCheck {
   // tracked vessels too.
   void check_lag();
 
+  const ViewSample& get_view() const { return view_; }
+
  private:
   Read make_read(std::string_view kind) const;
   MonotonicTime find_landing_barrier(const RecordedFrame& frame) const;

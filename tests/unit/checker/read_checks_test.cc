@@ -106,19 +106,6 @@ TEST_P(CheckerTest, DefinitionIsNotFromFuture) {
   expect_violations({"no-future"}, {get_launch()});
 }
 
-TEST_P(CheckerTest, DefinitionOfABatchIsNotFromFuture) {
-  log_in(2, is_faulty() ? 999 : 1000);
-  call(2, "get_view_definitions { vessel_ids: 7 }", "definitions { definitions {} }");
-  expect_violations({"no-future"}, {get_launch()});
-}
-
-TEST_P(CheckerTest, DefinitionOfABatchMatchesItsHash) {
-  log_in(2, 1000);
-  call(2, "get_view_definitions { vessel_ids: 7 }",
-       fmt::format("definitions {{ definitions {{ content: '{}' }} }}", is_faulty() ? "x" : ""));
-  expect_violations({"durable"}, {get_launch()});
-}
-
 TEST_P(CheckerTest, LandingHoldsEveryVesselInRadius) {
   const TestVersion other = launch_vessel(8, is_faulty() ? 24'700 : 24'800);
   log_in(2, 2000);
