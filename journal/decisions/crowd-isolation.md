@@ -59,6 +59,25 @@ A compact copy of each view's rows gained about 1%, which was within the noise. 
 `steady`. We then let only large scenes degrade within 3 s. But a crowd in 314 subspaces has few large scenes, and its bystanders'
 `update_delivery` p99 went from 135 to 803 ms. Tables with many writes now go first too, which gave 221 and 258 ms on a busier machine.
 
+## A loop that shares its CPU
+
+With three nodes on one CPU, each loop was busy for 65% of the time and had the CPU for 28%. Its frames were hardly late, so the controller restored views as fast as it degraded them, six tables a
+second each way, and the CPU stayed full. An acknowledgement passes the three processes several times, and waits for the kernel's time slice at each. The controller now also compares the loop's busy time with its CPU time.
+
+`crowd_overload` at 975f0534, six unchecked runs side by side on a quiet 32-core machine. These variants took each 250 ms by itself. Waits are the bystanders' p99 in ms.
+
+| overloaded when preempted for | `update_ack` (50) | `chat` (200) | `update_delivery` (200) | the crowd's deliveries, 1,000/s | the crowd degraded after the calm |
+|---|---|---|---|---|---|
+| never | **72**; **68** | 188; 156 | 193; 160 | 202; 230 | 0% |
+| 30% of the time | **65** | **225** | 147 | 153 | 0% |
+| 20% | 44; **56** | 117; 193 | 125; 152 | 107; 68 | 0% |
+| 12% | 31 | 104 | 111 | 57 | 7.8% |
+
+So the crowd pays for the bystanders' waits with three quarters of its deliveries. At 12%, single intervals delayed the recovery, so the rule now takes a moving average, and 13%: on a busy machine that average
+was at most 9% in the calm phases. It also requires 30% of the busy time, or a host that steals a quarter of the CPU would degrade a crowd that fits.
+
+**Wrong guess:** that late frames could confirm the contention. With acknowledgements of 200 ms, usually under 1% of the frames were 7 ms late.
+
 ## Landings
 
 Admission is a semaphore with a timeout, so the cap is soft. A hard cap would let 192 landings that await one reloading scene block all others.

@@ -18,6 +18,13 @@ constexpr int kMinSustainedIntervalCount = 12;
 constexpr int kMinCalmIntervalCount = 4;
 constexpr double kMaxCalmUtilization = 0.9;
 constexpr double kSaturatedUtilization = 0.96;
+// A loop that is preempted for this share of all time has no CPU to spare, although it is often
+// idle. The kernel does not know which process has urgent work, so a crowd delays that of all.
+constexpr double kMaxPreemptedShare = 0.13;
+// Of the last interval in the mean of that share.
+constexpr double kPreemptionWeight = 0.25;
+// Preemption counts only above this share of the busy time. Background threads take less.
+constexpr double kMinSharedCpuLoss = 0.3;
 constexpr int kLastStep = static_cast<int>(Degradation::kSmallView);
 constexpr double kDegradedShare = 0.5;
 // Restores every view within 12 intervals.
@@ -71,7 +78,8 @@ void QualityController::adjust_quality() {
   const auto max_late_count = static_cast<size_t>(kMaxLateShare * static_cast<double>(task_count_));
   const bool is_late = late_task_count_ > max_late_count;
   // Then the lowest classes have a backlog, even if all others are on time.
-  const bool is_saturated = busy_time > kSaturatedUtilization * (now - interval_start_);
+  const bool is_saturated = detect_contention(busy_time, now - interval_start_) ||
+                            busy_time > kSaturatedUtilization * (now - interval_start_);
   const bool has_overload = is_late || is_saturated;
   const bool is_severe = very_late_task_count_ > max_late_count;
   adjust_output_interval(is_saturated || queued_task_count_ > max_late_count);
@@ -84,6 +92,16 @@ void QualityController::adjust_quality() {
   if (is_overloaded()) degrade_views(is_severe ? kLastStep : 1);
   if (calm_interval_count_ >= kMinCalmIntervalCount && min_output_interval_ == 0ms)
     change_degradation(-1, kRestoredShare, [](const Account&) { return true; });
+}
+
+bool QualityController::detect_contention(Duration busy_time, Duration elapsed_time) {
+  const Duration total_cpu_time = loop_.get_cpu_time();
+  const Duration cpu_time = total_cpu_time - std::exchange(cpu_time_, total_cpu_time);
+  const Duration preempted_time = busy_time - cpu_time;
+  const double share =
+      preempted_time > kMinSharedCpuLoss * busy_time ? 1.0 * preempted_time / elapsed_time : 0;
+  mean_preempted_share_ += kPreemptionWeight * (share - mean_preempted_share_);
+  return mean_preempted_share_ > kMaxPreemptedShare;
 }
 
 void QualityController::degrade_views(int step) {

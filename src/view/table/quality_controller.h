@@ -59,6 +59,8 @@ class QualityController {
   static constexpr Duration kMaxQueueingDelay = 7ms;
 
   void adjust_quality();
+  // Takes the last interval's times. True while other threads leave the loop no spare CPU time.
+  bool detect_contention(Duration busy_time, Duration elapsed_time);
   void adjust_output_interval(bool has_queues);
   void degrade_views(int step);
   // Changes by `step` the eligible accounts that hold a `share` of all listed viewers. Returns
@@ -80,6 +82,8 @@ class QualityController {
   int calm_interval_count_ = 0;
   MonotonicTime interval_start_;
   Duration busy_time_{};
+  Duration cpu_time_{};
+  double mean_preempted_share_ = 0;
   Timer timer_;
 };
 

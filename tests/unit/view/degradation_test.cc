@@ -43,6 +43,20 @@ TEST_F(DegradationTest, OneStallDegradesNothing) {
   EXPECT_EQ(views->get_statistics().degraded_viewer_count, 0);
 }
 
+TEST_F(DegradationTest, CrowdDegradesWhileTheLoopSharesItsCpu) {
+  const TestPlayer player(*this, get_time(), make_focus(pilots[1]), kAcceptsDegradation);
+  gateway_loop.set_cpu_quota(0.9);
+  run_traffic(4s, 0ms);
+  EXPECT_EQ(player.view.size(), 256);
+  gateway_loop.set_cpu_quota(0.8);
+  run_traffic(6s, 0ms);
+  EXPECT_EQ(player.view.size(), 32);
+  EXPECT_EQ(views->get_statistics().degraded_viewer_count, 3);
+  gateway_loop.set_cpu_quota(1);
+  run_traffic(10s, 0ms);
+  EXPECT_EQ(player.view.size(), 256);
+}
+
 TEST_F(DegradationTest, LateOutputGetsNoEarlierFrameFromAnOverloadedGateway) {
   apply_delay = 100ms;
   run_traffic(1s, 0ms);
