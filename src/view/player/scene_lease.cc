@@ -27,6 +27,8 @@ constexpr double kSharedSlackFraction = 0.7;
 constexpr Milliseconds kMinCrowdedDuration = 4s;
 // A multiple of max_view_size.
 constexpr uint32_t kCrowdLimitFactor = 64;
+// Each enlargement is another query, which costs about the same for any smaller limit.
+constexpr uint32_t kMinEnlargedMemberLimit = 64;
 constexpr uint32_t kMaxMemberLimit = 1 << 20;
 // Limits the queries that a focus can cause by jumping with every update.
 constexpr Milliseconds kAcquisitionInterval = 250ms;
@@ -114,7 +116,7 @@ void SceneLease::update_member_limit(const Motion& centre, UniverseTime time) {
   const Milliseconds duration = time - std::exchange(acquired_at_, time);
   if (scene_ && scene_->is_crowded() && duration < kMinCrowdedDuration) {
     SUBSPACE_COUNT_PATH("crowded_scene_enlarged");
-    member_limit_ = std::min(2 * member_limit_, kMaxMemberLimit);
+    member_limit_ = std::clamp(2 * member_limit_, kMinEnlargedMemberLimit, kMaxMemberLimit);
   } else if (duration > 8 * kMinCrowdedDuration) {
     member_limit_ = std::max(member_limit_ / 2, 2 * view_size);
   }
