@@ -12,8 +12,14 @@ loop. It checks that no pool underflows, that the pools of stalled reads and sta
 overdraws nothing unless it is over half a pool, and that all is returned at the end. The pool of stalled reads could exceed its limit by one
 read before. The policies are unchanged, and no gain in speed is claimed.
 
-The queues of reads were not merged. A player's lanes limit concurrency and not bytes, `HostReader` orders reads behind writes, and the operators'
-pages are in `src/operations`, below the gateway, because the HTTP API uses them too.
+## The queues of reads
+
+A player's lanes, `HostReader`'s shards, an operator's connection and the node's operator pages each had a queue and a count of running reads, and two had their own
+rule for stalled reads. All four are now `AdmissionQueue`, which has no I/O and no clock, and checks its limit at each start and each permit at its end. Their limits and
+policies are unchanged.
+
+They are not pools of `BufferAdmission`. They limit concurrency and not bytes, and the operators' pages are in `src/operations`, below the gateway, because the HTTP API uses them
+too. A player's page or definition therefore takes a permit from its lane first, and its bytes from `BufferAdmission` then.
 
 ## The stamp
 

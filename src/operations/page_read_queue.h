@@ -1,11 +1,8 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
 #include "common/task_scope.h"
 #include "common/timer.h"
-#include "operations/page_read_window.h"
+#include "operations/page_admission.h"
 #include "shard_link/listeners.h"
 #include "subspace/v1/settings.pb.h"
 
@@ -17,8 +14,6 @@ class PageReadQueue {
  public:
   // Of pages that are large, or of unknown size.
   static constexpr size_t kMaxRunningCount = 8;
-  // An older read no longer counts as running: it may wait for a lost shard or the object store.
-  static constexpr Duration kStalledReadAge = 1s;
 
   PageReadQueue(EventLoop& loop, const v1::Settings& settings)
       : loop_(loop), settings_(settings), timer_(loop, [this] { start_reads(); }), tasks_(loop) {}
@@ -30,18 +25,13 @@ class PageReadQueue {
   struct Read {
     Callback<void(ReplyCallback)> start;
     ReplyCallback on_reply;
-    MonotonicTime arrival_time;
   };
 
   void start_reads();
 
   EventLoop& loop_;
   const v1::Settings& settings_;
-  std::deque<Read> waiting_reads_;
-  // Of the running reads.
-  std::map<uint64_t, MonotonicTime> start_times_by_sequence_;
-  uint64_t last_sequence_ = 0;
-  PageReadWindow window_{kMaxRunningCount};
+  PageAdmission<Read> reads_{kMaxRunningCount};
   Timer timer_;
   TaskScope tasks_;
 };

@@ -86,16 +86,20 @@ void HostReader::add_read(VesselRead read) {
     return;
   }
   const ShardId shard = get_shard(get_slot(read.vessel), context_.settings.shard_count());
-  queues_[shard].reads.push_back(std::move(read));
+  queues_.try_emplace(shard, kMaxRunningCountPerShard)
+      .first->second.add_item(std::move(read), context_.loop.get_time());
   start_reads(shard);
 }
 
 void HostReader::start_reads(ShardId shard) {
-  ShardQueue& queue = queues_[shard];
-  while (queue.running_count < kMaxRunningCountPerShard && !queue.reads.empty()) {
-    VesselRead read = std::move(queue.reads.front());
-    queue.reads.pop_front();
-    ++queue.running_count;
+  const MonotonicTime start_time = context_.loop.get_time();
+  // A read that finishes at once may erase the queue.
+  for (auto queue = queues_.find(shard); queue != queues_.end(); queue = queues_.find(shard)) {
+    if (queue->second.count_startable_items(start_time) == 0) {
+      if (queue->second.is_idle()) queues_.erase(queue);
+      return;
+    }
+    auto [read, permit] = queue->second.start_item(start_time);
     // The link's log time may precede writes that other shards have acknowledged. The cluster clock
     // does not, and the entry that carries the reading is no earlier than it.
     const ClusterTime now = context_.clock.get_time();
@@ -103,14 +107,14 @@ void HostReader::start_reads(ShardId shard) {
     if (!read.reading.time) read.reading.subspace = clock.get_subspace(now);
     const UniverseTime time = read.reading.time.value_or(clock.get_time(now));
     const VesselId vessel = read.vessel;
-    auto on_reply = [this, shard, time, read = std::move(read)](const v1::Reply& reply) mutable {
-      --queues_[shard].running_count;
+    auto on_reply = [this, shard, time, permit = permit,
+                     read = std::move(read)](const v1::Reply& reply) mutable {
+      queues_.at(shard).finish_item(permit);
       finish_read(std::move(read), time, reply);
       start_reads(shard);
     };
     context_.views.get_vessel_for_write(vessel, time, tasks_.guard(std::move(on_reply)));
   }
-  if (queue.running_count == 0) queues_.erase(shard);
 }
 
 // It takes the vessels in turn. While the first read of a vessel waits, so do the others.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <list>
 #include <map>
 
+#include "common/admission_queue.h"
 #include "gateway/gateway_context.h"
 
 namespace subspace {
@@ -33,12 +33,6 @@ class HostReader {
     HostReading reading;
   };
 
-  // The reads of one shard, so that an unreachable shard delays no other.
-  struct ShardQueue {
-    size_t running_count = 0;
-    std::list<VesselRead> reads;
-  };
-
   void add_read(VesselRead read);
   void start_reads(ShardId shard);
   void finish_read(VesselRead read, UniverseTime time, const v1::Reply& reply);
@@ -47,7 +41,8 @@ class HostReader {
   GatewayContext& context_;
   const PlayerLink& link_;
   size_t unanswered_count_ = 0;
-  std::map<ShardId, ShardQueue> queues_;
+  // By shard, so that an unreachable shard delays no other.
+  std::map<ShardId, AdmissionQueue<VesselRead>> queues_;
   // For the reply to an earlier write to their vessel, by vessel and request id.
   std::multimap<std::pair<VesselId, uint64_t>, VesselRead> waiting_reads_;
   VesselId last_polled_vessel_;

@@ -97,7 +97,7 @@ void ReadQueue::read_current_version(VesselId vessel, ReplyCallback on_reply) {
 
 void ReadQueue::add_read(Lane& lane, uint64_t request_id, Callback<void(ReplyCallback)> start) {
   ++unanswered_count_;
-  lane.waiting.push_back({request_id, std::move(start), context_.loop.get_time()});
+  lane.reads.add_item({request_id, std::move(start)}, context_.loop.get_time());
   schedule_reads();
 }
 
@@ -108,7 +108,7 @@ void ReadQueue::schedule_reads() {
 
 void ReadQueue::start_reads() {
   is_start_due_ = false;
-  if (definitions_.running_count == 0) definition_read_.reset();
+  if (!definitions_.reads.has_running_items()) definition_read_.reset();
   Duration delay = Duration::max();
   for (Lane* lane : {&write_completions_, &lookups_, &pages_, &definitions_}) {
     delay = std::min(delay, start_lane(*lane));
@@ -120,35 +120,34 @@ Duration ReadQueue::start_lane(Lane& lane) {
   const MonotonicTime now = context_.loop.get_time();
   const Milliseconds timeout(context_.settings.request_timeout_ms());
   // A read may finish at once, and this task must stay short.
-  for (size_t count = lane.running_count; count < lane.max_running_count && !lane.waiting.empty();
-       ++count) {
+  for (size_t count = lane.reads.count_startable_items(now); count > 0; --count) {
     if (connection_.is_congested()) {
       is_awaiting_client_ = true;
       break;
     }
     const Duration delay = lane.cpu_use ? budgets_.get_cpu_delay(*lane.cpu_use) : 0s;
-    if (delay > 0s && now + delay < lane.waiting.front().arrival_time + timeout) return delay;
-    Read read = std::move(lane.waiting.front());
-    lane.waiting.pop_front();
-    ++lane.running_count;
     if (delay > 0s) {
-      finish_read(lane, read.request_id, make_error_reply(budgets_.make_cpu_refusal(delay)));
+      if (now + delay < lane.reads.get_oldest_arrival_time() + timeout) return delay;
+      finish_read(lane.reads.take_oldest_item().request_id,
+                  make_error_reply(budgets_.make_cpu_refusal(delay)));
       continue;
     }
-    read.start(tasks_.guard([this, &lane, id = read.request_id, now](const v1::Reply& reply) {
-      context_.statistics.read.add_sample(context_.loop.get_time() - now);
-      // A DefinitionRead charges in advance.
-      if (&lane != &definitions_) budgets_.charge_cpu_time(estimate_read_cost(reply));
-      finish_read(lane, id, reply);
-    }));
+    auto [read, permit] = lane.reads.start_item(now);
+    read.start(tasks_.guard(
+        [this, &lane, permit = permit, id = read.request_id, now](const v1::Reply& reply) {
+          context_.statistics.read.add_sample(context_.loop.get_time() - now);
+          // A DefinitionRead charges in advance.
+          if (&lane != &definitions_) budgets_.charge_cpu_time(estimate_read_cost(reply));
+          lane.reads.finish_item(permit);
+          finish_read(id, reply);
+        }));
   }
   return Duration::max();
 }
 
-void ReadQueue::finish_read(Lane& lane, uint64_t request_id, const v1::Reply& reply) {
-  --lane.running_count;
+void ReadQueue::finish_read(uint64_t request_id, const v1::Reply& reply) {
   --unanswered_count_;
-  if (pages_.running_count == 0) page_reservation_.set_bytes(0);
+  if (!pages_.reads.has_running_items()) page_reservation_.set_bytes(0);
   send_reply_(request_id, reply);
   schedule_reads();
 }

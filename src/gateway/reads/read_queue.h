@@ -1,10 +1,10 @@
 #pragma once
 
-#include <list>
 #include <memory>
 #include <optional>
 #include <utility>
 
+#include "common/admission_queue.h"
 #include "gateway/chat/channel_access.h"
 #include "gateway/connection/client_connection.h"
 #include "gateway/reads/definition_read.h"
@@ -41,15 +41,12 @@ class ReadQueue {
   struct Read {
     uint64_t request_id;
     Callback<void(ReplyCallback)> start;
-    MonotonicTime arrival_time;
   };
 
   struct Lane {
-    const size_t max_running_count;
+    AdmissionQueue<Read> reads;
     // Empty for the reads that complete a write, which never wait for the CPU budget.
     const std::optional<CpuUse> cpu_use;
-    size_t running_count = 0;
-    std::list<Read> waiting;
   };
 
   void add_read(Lane& lane, uint64_t request_id, Callback<void(ReplyCallback)> start);
@@ -57,7 +54,7 @@ class ReadQueue {
   void start_reads();
   // Returns how long the rest of `lane` has to wait for the CPU budget, or Duration::max().
   Duration start_lane(Lane& lane);
-  void finish_read(Lane& lane, uint64_t request_id, const v1::Reply& reply);
+  void finish_read(uint64_t request_id, const v1::Reply& reply);
 
   void read_current_version(VesselId vessel, ReplyCallback on_reply);
   void start_page_read(const v1::Request& request, ReplyCallback on_reply);
@@ -74,10 +71,10 @@ class ReadQueue {
   PlayerLink& link_;
   AccountBudgets& budgets_;
   ReplySink send_reply_;
-  Lane write_completions_{.max_running_count = 4};
-  Lane lookups_{.max_running_count = 4, .cpu_use = CpuUse::kRead};
-  Lane pages_{.max_running_count = 1, .cpu_use = CpuUse::kRead};
-  Lane definitions_{.max_running_count = 1, .cpu_use = CpuUse::kDefinition};
+  Lane write_completions_{AdmissionQueue<Read>(4), std::nullopt};
+  Lane lookups_{AdmissionQueue<Read>(4), CpuUse::kRead};
+  Lane pages_{AdmissionQueue<Read>(1), CpuUse::kRead};
+  Lane definitions_{AdmissionQueue<Read>(1), CpuUse::kDefinition};
   // Of the running read in each of the last two lanes.
   ReadReservation page_reservation_;
   std::unique_ptr<DefinitionRead> definition_read_;

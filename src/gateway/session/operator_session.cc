@@ -17,7 +17,7 @@ OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& conn
       client_id_(login.client_id()),
       caller_(token),
       token_(login.token()),
-      page_window_(kMaxRunningPageCount),
+      page_reads_(kMaxRunningPageCount),
       expiry_timer_(
           context.loop,
           [this] {
@@ -43,44 +43,34 @@ void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
       continue;
     }
     if (OperatorReads::is_page_read(request.operator_request())) {
-      if (waiting_page_reads_.empty() && page_start_times_.empty()) page_window_.reset_size();
-      waiting_page_reads_.push_back({request, context_.loop.get_time()});
+      page_reads_.add_item(request, context_.loop.get_time());
       start_page_reads();
     } else {
-      execute_request(request);
+      execute_request(request, std::nullopt);
     }
   }
 }
 
 // Each reply causes a frame, and so does the end of congestion. No read may finish inside a frame.
 void OperatorSession::append_stream_fields(std::string& /*frame*/) {
-  if (!waiting_page_reads_.empty()) tasks_.post([this] { start_page_reads(); });
+  if (page_reads_.has_waiting_items()) tasks_.post([this] { start_page_reads(); });
 }
 
 void OperatorSession::start_page_reads() {
-  page_start_times_.erase(
-      page_start_times_.begin(),
-      page_start_times_.upper_bound(context_.loop.get_time() - PageReadQueue::kStalledReadAge));
-  while (!waiting_page_reads_.empty() && page_start_times_.size() < page_window_.get_size() &&
-         !connection_.is_congested()) {
-    const v1::Request request = std::move(waiting_page_reads_.front().request);
-    waiting_page_reads_.pop_front();
-    execute_request(request);
+  const MonotonicTime now = context_.loop.get_time();
+  while (page_reads_.count_startable_items(now) > 0 && !connection_.is_congested()) {
+    const auto [request, permit] = page_reads_.start_item(now);
+    execute_request(request, permit);
   }
 }
 
-void OperatorSession::execute_request(const v1::Request& request) {
+void OperatorSession::execute_request(const v1::Request& request,
+                                      std::optional<PageReads::Queue::Permit> page_permit) {
   const uint64_t request_id = request.request_id();
-  const bool is_page_read = OperatorReads::is_page_read(request.operator_request());
-  const MonotonicTime start_time = context_.loop.get_time();
-  if (is_page_read) page_start_times_.insert(start_time);
   context_.operations.execute_request(
       caller_, client_id_, request_id, request.operator_request(),
-      tasks_.guard([this, request_id, is_page_read, start_time](const v1::Reply& reply) {
-        if (is_page_read) {
-          page_start_times_.extract(start_time);
-          page_window_.record_reply(reply);
-        }
+      tasks_.guard([this, request_id, page_permit](const v1::Reply& reply) {
+        if (page_permit) page_reads_.finish_item(*page_permit, reply);
         if (reply.error().code() == v1::UNAVAILABLE) refuse_expired_page_reads();
         send_reply(request_id, reply);
       }));
@@ -89,14 +79,12 @@ void OperatorSession::execute_request(const v1::Request& request) {
 // A long queue of reads that succeed may take any time, but one of reads that time out may not.
 void OperatorSession::refuse_expired_page_reads() {
   const Milliseconds timeout(context_.settings.request_timeout_ms());
-  while (!waiting_page_reads_.empty() &&
-         context_.loop.get_time() - waiting_page_reads_.front().arrival_time >= timeout) {
-    const uint64_t request_id = waiting_page_reads_.front().request.request_id();
-    waiting_page_reads_.pop_front();
-    send_reply(request_id, make_error_reply(make_error(
-                               v1::UNAVAILABLE,
-                               "the read waited behind failing reads for request_timeout_ms {}",
-                               timeout.count())));
+  while (const auto request = page_reads_.take_expired_item(context_.loop.get_time(), timeout)) {
+    send_reply(
+        request->request_id(),
+        make_error_reply(make_error(
+            v1::UNAVAILABLE, "the read waited behind failing reads for request_timeout_ms {}",
+            timeout.count())));
   }
 }
 

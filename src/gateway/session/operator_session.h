@@ -1,12 +1,11 @@
 #pragma once
 
-#include <deque>
-#include <set>
+#include <optional>
 
 #include "auth/token.h"
 #include "common/timer.h"
 #include "gateway/connection/client_connection.h"
-#include "operations/page_read_window.h"
+#include "operations/page_admission.h"
 
 namespace subspace {
 
@@ -23,12 +22,10 @@ class OperatorSession final : public Session {
   void append_stream_fields(std::string& frame) override;
 
  private:
-  struct WaitingRead {
-    v1::Request request;
-    MonotonicTime arrival_time;
-  };
+  using PageReads = PageAdmission<v1::Request>;
 
-  void execute_request(const v1::Request& request);
+  void execute_request(const v1::Request& request,
+                       std::optional<PageReads::Queue::Permit> page_permit);
   // Starts a few, unless the connection is congested.
   void start_page_reads();
   void refuse_expired_page_reads();
@@ -40,10 +37,7 @@ class OperatorSession final : public Session {
   const Identity caller_;
   const std::string token_;
   size_t unanswered_count_ = 0;
-  std::deque<WaitingRead> waiting_page_reads_;
-  // Of the running page reads that have not stalled.
-  std::multiset<MonotonicTime> page_start_times_;
-  PageReadWindow page_window_;
+  PageReads page_reads_;
   Timer expiry_timer_;
   TaskScope tasks_;
 };

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "support/simulated_machine.h"
 
 namespace subspace {
