@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests check-manifests packages test test-release test-asan test-tsan test-mutations lint format clean
+.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests bench-landings check-manifests packages test test-release test-asan test-tsan test-mutations lint format clean
 
 OPTIMIZED_SERVER := build/optimized/bin/subspace
 # Directories are included, because deleting a file changes only their timestamps.
@@ -56,6 +56,10 @@ bench-requests: build
 	clients/python/generate
 	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/time_requests.py \
 	  --vessel-count $(VESSEL_COUNT)
+
+bench-landings: build
+	clients/python/generate
+	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/landing_cost.py
 
 package: build
 	packaging/build-packages build/release/bin dist

@@ -21,6 +21,16 @@ players land again. Single runs; the figure for 250 vessels varies by about 0.4 
 The first step's two changes show in separate columns: the query in the third, and the cache in the second. The corrections were not measured apart.
 The ratio to 250 vessels is 2.3 and 1.4 in the last two runs. With later writes it is 2.0 and 3.9, so these runs do not prove the target of 3 there.
 
+`tools/requests/landing_cost.py` now does this. Each measurement has 1,500 landings, of which the first 300 find the cache of superseded versions empty, and asserts each view's size. At 975f0534:
+
+| machine | 250 | 250, removed later | 40,000 | 40,000, removed later | ratios |
+|---|---|---|---|---|---|
+| quiet, 7 CPUs for each site, data in memory | 0.82 | 0.96 | 1.48 | 2.47 | 1.8, 2.6 |
+| busy | | | 1.39 | 2.22 | |
+| busy, 2,400 landings without the first 300 | 0.96 | 0.91 | 1.54 | 1.21 | 1.6, 1.3 |
+
+Against 250 vessels without later writes, 2.47 ms is 3.0 times. By the last row, all that later writes add is the first reads of the store.
+
 ## The query
 
 | option | verdict |
