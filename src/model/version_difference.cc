@@ -189,26 +189,9 @@ bool visit_payload_runs(ByteReader& reader, auto visit) {
   }
 }
 
-// As ByteReader::read_varint(), but without a branch on the length, which is random for a residual.
-inline uint64_t read_residual_varint(ByteReader& reader) {
-  const std::string_view input = reader.get_remainder();
-  if (input.size() < sizeof(uint64_t)) return reader.read_varint();
-  uint64_t word = boost::endian::load_little_u64(reinterpret_cast<const uint8_t*>(input.data()));
-  const uint64_t end_bits = ~word & 0x8080'8080'8080'8080;
-  if (end_bits == 0) return reader.read_varint();
-  reader = ByteReader(input.substr(std::countr_zero(end_bits) / 8 + 1));
-  word &= end_bits ^ (end_bits - 1);
-  word = (word & 0x007f'007f'007f'007f) | (word & 0x7f00'7f00'7f00'7f00) >> 1;
-  word = (word & 0x0000'3fff'0000'3fff) | (word & 0x3fff'0000'3fff'0000) >> 2;
-  return (word & 0x0fff'ffff) | (word & 0x0fff'ffff'0000'0000) >> 4;
-}
-
 template <typename Integer, size_t kCount>
 void read_signed_values(ByteReader& reader, std::array<Integer, kCount>& values) {
-  for (Integer& value : values) {
-    const uint64_t encoded = read_residual_varint(reader);
-    value = static_cast<Integer>(encoded >> 1 ^ -(encoded & 1));
-  }
+  for (Integer& value : values) value = static_cast<Integer>(reader.read_signed_varint());
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "client/difference_decoder.h"
 
-#include <array>
-
 #include <fmt/core.h>
 #include <boost/container/static_vector.hpp>
 
@@ -12,9 +10,8 @@
 namespace subspace {
 namespace {
 
-// With many clients in a process each base is a cache miss.
-constexpr size_t kPrefetchDistance = 4;
-constexpr size_t kMaxPrefetchedBaseCount = 32;
+// With many clients in a process each base is a cache miss. Those of one batch overlap.
+constexpr size_t kDecodingBatchSize = 16;
 
 }  // namespace
 
@@ -37,7 +34,7 @@ Status DifferenceDecoder::decode_update(v1::ViewUpdate& update, DecodingBuffer& 
 
 // Those of whole versions and departures, which a crowd has in nearly every frame.
 void DifferenceDecoder::prefetch_bases(const v1::ViewUpdate& update) const {
-  boost::container::static_vector<VesselId, kMaxPrefetchedBaseCount> vessels;
+  boost::container::static_vector<VesselId, 2 * kDecodingBatchSize> vessels;
   const auto add_vessel = [&](VesselId vessel) {
     if (vessels.size() < vessels.capacity()) bases_.prefetch(vessels.emplace_back(vessel));
   };
@@ -95,25 +92,20 @@ Status DifferenceDecoder::decode_embedded_difference(v1::VesselVersion& version)
 }
 
 Status DifferenceDecoder::decode_differences(v1::ViewUpdate& update, DecodingBuffer& buffer) {
-  // A record is parsed, then its base is located, and then it is decoded. Each stage prefetches for
-  // the next, and the work on other records hides the latency.
-  std::array<std::optional<VersionDifference>, 2 * kPrefetchDistance> ring;
-  ByteReader reader(update.differences());
-  size_t parsed_count = 0;
-  size_t located_count = 0;
-  for (size_t index = 0; index < parsed_count || !reader.is_empty(); ++index) {
-    for (; parsed_count < index + ring.size() && !reader.is_empty(); ++parsed_count) {
-      std::optional<VersionDifference>& difference = ring[parsed_count % ring.size()];
-      difference = read_difference(reader);
+  for (ByteReader reader(update.differences()); !reader.is_empty();) {
+    boost::container::static_vector<VersionDifference, kDecodingBatchSize> batch;
+    while (batch.size() < kDecodingBatchSize && !reader.is_empty()) {
+      const std::optional<VersionDifference> difference = read_difference(reader);
       if (!difference) return absl::DataLossError("a record of differences is malformed");
       bases_.prefetch(difference->vessel);
+      batch.push_back(*difference);
     }
-    for (; located_count < std::min(index + kPrefetchDistance, parsed_count); ++located_count) {
-      if (const auto* base = bases_.find(ring[located_count % ring.size()]->vessel))
-        prefetch_object(base->get());
+    for (const VersionDifference& difference : batch) {
+      if (const auto* base = bases_.find(difference.vessel)) prefetch_object(base->get());
     }
-    SUBSPACE_RETURN_IF_ERROR(
-        decode_version(*ring[index % ring.size()], buffer.append_version(update)));
+    for (const VersionDifference& difference : batch) {
+      SUBSPACE_RETURN_IF_ERROR(decode_version(difference, buffer.append_version(update)));
+    }
   }
   update.clear_differences();
   return absl::OkStatus();
