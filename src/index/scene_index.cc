@@ -1,7 +1,6 @@
 #include "index/scene_index.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "common/prefetch.h"
 #include "index/filter.h"
@@ -11,19 +10,11 @@ namespace subspace {
 struct SceneIndex::Scene {
   uint64_t key;
   PreparedTube tube;
-  std::vector<ShellAddress> rows;
+  // The table writes to them, so they never move.
+  std::vector<uint32_t> row_indexes;
 };
 
 namespace {
-
-// The leading bits of a float are a logarithmic scale: 128 shells per doubling of the distance, or
-// 33 km each in low orbit. Margins are classified by powers of 16, so that one wide probe does not
-// widen a shell of narrow ones. Equatorial probes are kept apart for the azimuth filter.
-int32_t get_shell_number(const Probe& probe) {
-  return (std::bit_cast<int32_t>(probe[ProbeColumn::kDistance]) & ~0xffff) |
-         (is_equatorial(probe) ? 0x100 : 0) |
-         std::bit_cast<int32_t>(probe[ProbeColumn::kDistanceMargin]) >> 25;
-}
 
 // A tube that ends within seconds of its epoch spans much less than its orbit does.
 std::optional<RadialRange> find_short_radial_range(const SolarSystem& system, const Tube& tube) {
@@ -56,10 +47,11 @@ void SceneIndex::insert_scene(uint64_t key, const Tube& tube) {
   scene->tube.cache_start_state();
   const SceneSummary summary{key, tube.interval, &scene->tube};
 
-  for (const Probe& probe : make_probes(scene->tube)) {
-    scene->rows.push_back(probes_[tube.reference.body.value].insert_row(
-        get_shell_number(probe), get_radial_range(probe), probe, summary));
-  }
+  const std::vector<Probe> probes = make_probes(scene->tube);
+  scene->row_indexes.resize(probes.size());
+  for (size_t index = 0; index < probes.size(); ++index)
+    probes_[tube.reference.body.value].insert_row(probes[index], summary,
+                                                  scene->row_indexes[index]);
   scenes_.emplace(key, std::move(scene));
 }
 
@@ -68,7 +60,9 @@ void SceneIndex::erase_scene(uint64_t key) {
   if (found == scenes_.end()) return;
   const BodyId body = found->second->tube.get_body().id;
 
-  for (const ShellAddress row : found->second->rows) probes_[body.value].erase_row(row);
+  // Each erasure may change the later indexes.
+  for (const uint32_t& row_index : found->second->row_indexes)
+    probes_[body.value].erase_row(row_index);
   scenes_.erase(found);
 }
 
@@ -104,7 +98,7 @@ SceneIndex::Candidates SceneIndex::find_candidates(const Tube& tube) const {
   const RadialRange range =
       find_short_radial_range(system_, tube).value_or(get_radial_range(key, is_landed));
   ProbeSelection selection;
-  probes_[tube.reference.body.value].select_rows(range, selection);
+  probes_[tube.reference.body.value].select_rows(range, tube.interval.start, selection);
   filter_probes(key, is_landed, selection);
   Candidates candidates;
   append_selected_values(selection, candidates);

@@ -9,8 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "common/hash_map.h"
-#include "index/probe.h"
-#include "index/shell_table.h"
+#include "index/probe_table.h"
 
 namespace subspace {
 
@@ -19,13 +18,6 @@ struct SceneMatch {
 
   uint64_t key = 0;
   UniverseTime first_contact;
-};
-
-// What a query reads before it has to load the scene itself.
-struct SceneSummary {
-  uint64_t key = 0;
-  TimeInterval interval;
-  const PreparedTube* tube = nullptr;
 };
 
 // The reverse of the orbit index: the tubes of open scenes, each with a window of seconds to
@@ -61,7 +53,7 @@ class SceneIndex {
   const SolarSystem& system_;
   HashMap<uint64_t, std::unique_ptr<Scene>> scenes_;
   // Indexed by body id.
-  std::vector<ShellTable<ProbeColumn, SceneSummary>> probes_;
+  std::vector<ProbeTable> probes_;
 };
 
 }  // namespace subspace
