@@ -20,7 +20,7 @@ At a tenth of the load, the commit, scene and log threads still take 0.93 cores.
 `bench_node_benchmark` with 24 shards and 4 feeds, now with rounds of 4 ms and a third of the scenes, on a 32-core machine whose load was 30 to 60. Builds ran side by side.
 Two processes could still differ by a third, so the last comparisons switched between variants every three rounds, within one process.
 
-| cores of one node | before | pipeline only | all changes but the last two rows below |
+| cores of one node | before | pipeline only | with the first four rows below |
 |---|---|---|---|
 | applying | 0.110, 0.147 | 0.146 (beside the second) | 0.071 (beside the first), 0.068 |
 | scene loop and workers | 0.211, 0.269 | 0.285 | 0.177, 0.167 |
@@ -36,6 +36,8 @@ Two processes could still differ by a third, so the last comparisons switched be
 | bands are cleared, not erased, after a match | The vessel is deferred again within 200 ms. | Erasing was 1.7% of the scene loop. |
 | population from clock changes | A leader recounted 2,500 logins four times a second. Unclaimed logins are now sought only after a claim was lost. | The scan was 5 to 6% of a commit loop. The node benchmark has no leader. |
 | fewer refreshes of vessels that no query meets | One for 16,384 stale vessels and query, instead of 2,048. Queries have long ceased to scan all bands. | Refreshes and merges 3.8 to 1.2% of the profile, queries 3.8 to 4.3%: 5% of the scene loop and workers. |
+| scenes sorted by radial range and end time | A match read 48 blocks, whose rows of a relevant radius and time would have filled 11. The table is now sorted again whenever a twelfth of it has changed, in one task of about 0.25 µs a row. | Matching 12.2 to 10.6% of the profile, sorting included, while applying rose from 15.1 to 15.9. Sorting after a thirty-second gave 9.2 plus 1.6. |
+| scene loops wake every 2 ms | The [gateways' ticks](gateway-ticks.md), while updates arrive in every round. A loop that awaits a worker is exempt: only four reads of definitions and two large queries run at a time, and ticks would cap their rate. | Three scene loops with 4,200 players: 0.18 to 0.12 cores, and the same waits. About 1,100 wake-ups a second became 540. |
 
 **The log.** Each loop appended a superseded update to a buffer of its vessel. The 12,000 burning vessels fit the last-level cache, but the end of such a buffer never does, so each
 update went to main memory twice. It also delayed a later load that could not be forwarded from its store, which is why `get_max_thrust_displacement` headed the scene loop's profile. The writer now

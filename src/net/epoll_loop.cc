@@ -187,6 +187,13 @@ void EpollLoop::cancel_timer(TimerId timer) {
 }
 
 void EpollLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
+  if (on_done && get_thread_index(queue) == get_thread_index(BackgroundQueue::kRead)) {
+    ++running_read_count_;
+    on_done = [this, on_done = std::move(on_done)]() mutable {
+      --running_read_count_;
+      on_done();
+    };
+  }
   run_on_thread(get_thread_index(queue),
                 queue == BackgroundQueue::kBulkRead ? JobPriority::kLow : JobPriority::kHigh,
                 std::move(work), std::move(on_done));
@@ -221,7 +228,8 @@ void EpollLoop::pace_wakeups(Duration interval, MonotonicTime end_time) {
 
 // It awaits the first tick after the last poll, so a loop that is behind does not sleep.
 bool EpollLoop::sleep_until_tick(Duration max_wait) {
-  if (poll_time_ >= pacing_end_time_) return false;
+  // Callers bound their concurrent reads, so a delayed result would limit their rate.
+  if (poll_time_ >= pacing_end_time_ || running_read_count_ > 0) return false;
   if (get_wait_time(max_wait) == Duration()) return true;
   const MonotonicTime tick_time =
       poll_time_ + (pacing_end_time_ - poll_time_ - 1ns) % pacing_interval_ + 1ns;

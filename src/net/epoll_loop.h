@@ -126,6 +126,7 @@ class EpollLoop final : public EventLoop {
   MonotonicTime coalescing_end_time_;
   MonotonicTime pacing_end_time_;
   Duration pacing_interval_{};
+  std::atomic<size_t> running_read_count_ = 0;
   // When the last poll ended.
   MonotonicTime poll_time_;
 

@@ -4,6 +4,15 @@
 #include "history/reads/history_reader.h"
 
 namespace subspace {
+namespace {
+
+// While updates arrive in every round, a reader with a loop of its own wakes only at these ticks.
+// See journal/decisions/update-log.md.
+constexpr Duration kTickInterval = 2ms;
+// Two rounds.
+constexpr Duration kMaxSteadyUpdateGap = 8ms;
+
+}  // namespace
 
 ChangeQueue::ChangeQueue(EventLoop& loop, HistoryReader& reader, size_t max_bytes,
                          Callback<StoreState()> get_store_state, Task on_overflow)
@@ -44,6 +53,19 @@ void ChangeQueue::schedule_flush() {
   if (!std::exchange(is_flush_posted_, true)) scope_.post([this] { flush_batch(); });
 }
 
+void ChangeQueue::pace_reader() {
+  const MonotonicTime now = loop_.get_time();
+  if (now - std::exchange(update_time_, now) > kMaxSteadyUpdateGap ||
+      &reader_.get_loop() == &loop_) {
+    return;
+  }
+  batch_.changes.push_back({batch_.updates.size(), [&loop = reader_.get_loop()] {
+                              const MonotonicTime time = loop.get_time() + kMaxSteadyUpdateGap;
+                              loop.pace_wakeups(kTickInterval,
+                                                time - (time - MonotonicTime()) % kTickInterval);
+                            }});
+}
+
 void ChangeQueue::flush_batch() {
   while (submitted_batches_.size() > submitted_count_ - applied_count_) {
     submitted_bytes_ -= submitted_batches_.front().byte_count;
@@ -58,6 +80,7 @@ void ChangeQueue::flush_batch() {
   submitted_bytes_ += byte_count;
   ++submitted_count_;
   if (!batch_.updates.empty()) {
+    pace_reader();
     expected_update_count_ = std::max(batch_.updates.size(), expected_update_count_ * 15 / 16);
     expected_patch_bytes_ = std::max(batch_.patches.size(), expected_patch_bytes_ * 15 / 16);
   }

@@ -62,6 +62,7 @@ class ChangeQueue {
     size_t byte_count;
   };
 
+  void pace_reader();
   void flush_batch();
 
   EventLoop& loop_;
@@ -74,6 +75,8 @@ class ChangeQueue {
   // The largest of the recent batches.
   size_t expected_update_count_ = 0;
   size_t expected_patch_bytes_ = 0;
+  // When a batch last had updates.
+  MonotonicTime update_time_;
   bool is_flush_posted_ = false;
   // The newest batches, which include all that the reader has not applied, and their total size.
   std::deque<SubmittedBatch> submitted_batches_;

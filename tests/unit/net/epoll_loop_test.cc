@@ -57,6 +57,16 @@ TEST(EpollLoopTest, CoalescingServesSeveralTimersInOneIteration) {
   EXPECT_EQ(expired_count, 2);
 }
 
+TEST(EpollLoopTest, PacedLoopWakesForTheResultOfARead) {
+  EpollLoop loop;
+  loop.pace_wakeups(1h, loop.get_time() + 1h);
+  bool has_result = false;
+  loop.run_in_background(BackgroundQueue::kRead, [] {}, [&] { has_result = true; });
+  const MonotonicTime deadline = loop.get_time() + 20s;
+  while (!has_result) loop.run_once(20s);
+  EXPECT_LT(loop.get_time(), deadline);
+}
+
 TEST(EpollLoopTest, PacedLoopRunsSubmittedTasksAtItsTick) {
   EpollLoop loop;
   loop.run_once(0s);
