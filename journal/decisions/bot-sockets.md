@@ -18,7 +18,7 @@ batches as a node's does. Each bot keeps its TLS connection, its keys and its da
 | 1,024 | 6.32 | 5.74 | 2.3 |
 
 **The second column is no gain of the server.** Loopback runs the receiver's kernel path inside the sender's `sendmmsg`, and a shared socket makes that path cheaper. So the
-default stays 1, and runs compare only at equal N. On a busy Intel machine with 6,000 players, the gateway's kernel time fell from 0.16 to 0.09 cores.
+default is 1 up to 5,000 bots per worker, which includes `steady`, and runs compare only at equal N. On a busy Intel machine with 6,000 players, the gateway's kernel time fell from 0.16 to 0.09 cores.
 
 We had expected 1.3 cores less in the gateways, from an [earlier profile](../measurements/frame-path.md#what-is-left-in-sendmmsg). Presumably ten senders now contend for each socket's queue,
 and still free the buffers that the bots have read.
@@ -36,3 +36,8 @@ Rows of the bots' profile in percent, from three runs of `storm_cost --scale 0.3
 Prefetching the bases of whole versions and of departures costs 1.1%. The rows that it addresses were 2.4% at full size; their gain was not measured apart.
 
 Left: timers are 9%, of which the binary heap has a third.
+
+## The sampler
+
+Once a second the coordinator dumped all TCP sockets to count the traffic between nodes, on the bots' CPUs. At full size that took about 27 ms. It now does so every 10 s and at
+the bounds of windows. Its gain was not measured apart.

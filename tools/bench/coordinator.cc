@@ -41,6 +41,7 @@ constexpr Duration kPartStartDelay = 2s;
 constexpr int kMaxClockDriftDivisor = 20'000;
 constexpr Duration kMaxUnmeasuredTime = 5min;
 constexpr Duration kProgressInterval = 5s;
+constexpr uint32_t kPeerTrafficIntervalS = 10;
 constexpr Duration kThreadPollInterval = 47ms;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
@@ -96,10 +97,12 @@ class Coordinator {
     end_stage("import");
     lend_bot_cpus(false);
     SUBSPACE_RETURN_IF_ERROR(synchronize_clocks("run-clock"));
-    const WorkerInput input{plan_, ids, access, shared_, record_, options_.bots_per_udp_socket};
+    const WorkerInput input{plan_,   ids,     access,
+                            shared_, record_, options_.bots_per_udp_socket.value()};
     sampler_.emplace(cluster_.get(), external_nodes, workers_, shared_);
-    fmt::print("Starting {} bots in {} workers{}\n", result_.player_count,
-               shared_.get_worker_count(), describe_cpus(options_.bot_cpus));
+    fmt::print("Starting {} bots in {} workers{}, {} per UDP socket\n", result_.player_count,
+               shared_.get_worker_count(), describe_cpus(options_.bot_cpus),
+               input.bots_per_udp_socket);
     SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(shared_.get_worker_count(), options_.bot_cpus,
                                                     std::bind_front(run_worker, input)));
     // A sample walks all sockets of the machine, which must not take the CPU of a node's loop.
@@ -265,7 +268,7 @@ class Coordinator {
     const uint64_t ramp_count = std::ranges::count_if(plan_.bots, [this](const BotPlan& bot) {
       return plan_.is_local_bot(bot) && !plan_.scenario.cohorts[bot.cohort_index].login_at_s;
     });
-    SUBSPACE_ASSIGN_OR_RETURN(printed_sample_, sampler_->take_sample());
+    printed_sample_ = sampler_->take_sample();
     for (Sample sample = printed_sample_, last_increase = sample;
          sample.started_count < ramp_count;) {
       const uint64_t increase = sample.started_count - last_increase.started_count;
@@ -331,10 +334,15 @@ class Coordinator {
         if (!line.empty()) fmt::print("{:>4} s: {}\n", second, line);
       }
       if (!cluster_) start_external_faults(second);
-      if (second == plan_.scenario.duration_s ||
-          std::ranges::count(shared_.get_segments(), second, &Segment::start_s) > 0) {
-        continue;
+      const bool is_bound =
+          second == plan_.scenario.duration_s ||
+          std::ranges::count(shared_.get_segments(), second, &Segment::start_s) > 0;
+      // A link that closes counts until its last sample.
+      if (is_bound || second % kPeerTrafficIntervalS == 0) {
+        SUBSPACE_ASSIGN_OR_RETURN(result_.samples.back().peer_traffic,
+                                  sampler_->sample_peer_traffic());
       }
+      if (is_bound) continue;
       // The report reads them only at the bounds of segments, and they are most of a sample's size.
       result_.samples.back().server.threads.clear();
       result_.samples.back().bots.threads.clear();
@@ -353,7 +361,7 @@ class Coordinator {
       sampler_->poll_thread_states();
     }
     SUBSPACE_RETURN_IF_ERROR(wait_until(time));
-    SUBSPACE_ASSIGN_OR_RETURN(const Sample sample, sampler_->take_sample());
+    const Sample sample = sampler_->take_sample();
     if (time >= next_progress_time_) {
       fmt::print("{:>6}: {}\n", label, format_progress(printed_sample_, sample));
       printed_sample_ = sample;

@@ -16,6 +16,9 @@ namespace {
 
 // About half a core under the reference workload.
 constexpr size_t kBotsPerWorker = 3750;
+// With more, a storm saturates the worker.
+constexpr size_t kMaxBotsWithOwnSockets = 5000;
+constexpr uint32_t kBotsPerSharedSocket = 1024;
 constexpr size_t kMinWorkerCount = 2;
 constexpr size_t kBotsPerServerCpu = 3750;
 constexpr size_t kDefaultMachineCount = 3;
@@ -141,6 +144,10 @@ Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOp
   const size_t min_worker_count = divide_rounding_up(bot_count, max_bots_per_worker);
   options.worker_count = std::min<size_t>(
       options.worker_count.value_or(std::max(worker_count, min_worker_count)), bot_count);
+  if (!options.bots_per_udp_socket) {
+    const bool is_crowded = bot_count > kMaxBotsWithOwnSockets * *options.worker_count;
+    options.bots_per_udp_socket = is_crowded ? kBotsPerSharedSocket : 1;
+  }
   if (*options.worker_count >= min_worker_count) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format(
       "--workers {} is below the {} that {} bots need with a descriptor limit of {}",

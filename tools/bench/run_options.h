@@ -24,9 +24,9 @@ struct RunOptions {
   // Off, because OpenSSL's handshakes make the bots the bottleneck of a mass reconnection. Turn it
   // on for nodes whose tls_groups lack X25519. See journal/decisions/bot-handshakes.md.
   bool verifies_tls = false;
-  // More saves CPU in the bots and, on loopback, in the nodes. It is 1 because real players share
-  // no socket. Raise it if the bots saturate. See journal/decisions/bot-sockets.md.
-  uint32_t bots_per_udp_socket = 1;
+  // More than 1 saves CPU in the bots and, on loopback, in the nodes. Real players share no socket,
+  // so by default only the bots of crowded workers do. See journal/decisions/bot-sockets.md.
+  std::optional<uint32_t> bots_per_udp_socket;
 
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> data_node_count;

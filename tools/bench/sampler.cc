@@ -9,7 +9,13 @@ constexpr size_t kReplicaCount = 3;
 
 }  // namespace
 
-StatusOr<Sample> Sampler::take_sample() {
+StatusOr<Traffic> Sampler::sample_peer_traffic() {
+  if (cluster_ == nullptr) return Traffic();
+  const auto [processes, directories, peer_ports] = cluster_->get_footprint();
+  return peer_monitor_.sample_traffic(peer_ports);
+}
+
+Sample Sampler::take_sample() {
   std::vector<MonitoredProcess> workers;
   for (const pid_t pid : workers_.get_pids())
     workers.push_back({.pid = pid, .node = static_cast<uint32_t>(workers.size() + 1)});
@@ -32,7 +38,6 @@ StatusOr<Sample> Sampler::take_sample() {
   } else {
     const auto [processes, directories, peer_ports] = cluster_->get_footprint();
     sample.server = server_monitor_.sample_usage(processes);
-    SUBSPACE_ASSIGN_OR_RETURN(sample.peer_traffic, peer_monitor_.sample_traffic(peer_ports));
     for (const auto& directory : directories) {
       sample.disk_bytes_per_replica +=
           measure_disk_bytes(directory) / std::min(kReplicaCount, directories.size());

@@ -73,6 +73,15 @@ TEST(CpuLayoutTest, SmallMachineIsSharedUnlessOneSideIsRestricted) {
   EXPECT_EQ(options.bot_cpus, list_cpus(6, 7));
 }
 
+TEST(CpuLayoutTest, OnlyTheBotsOfCrowdedWorkersShareSockets) {
+  RunOptions options{.bot_cpus = list_cpus(16, 31)};
+  ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 31), 20'000}, 60'000, options).ok());
+  EXPECT_EQ(options.bots_per_udp_socket, 1);
+  options = {.bot_cpus = list_cpus(21, 31)};
+  ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 31), 20'000}, 60'000, options).ok());
+  EXPECT_EQ(options.bots_per_udp_socket, 1024);
+}
+
 TEST(CpuLayoutTest, DescriptorLimitRaisesTheDefaultAndRefusesTooFewWorkers) {
   RunOptions options;
   ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 1024}, 3000, options).ok());
