@@ -64,6 +64,8 @@ Single runs at low priority on a saturated 32-core machine, so the latencies are
 | `vendor` | 46,991 purchases from 500 subspaces, 46,979 of them behind a dock; no refusal and no violation. 1.03 cores for three nodes. `command` p50 15 ms, p99 229 ms, which misses its 100 ms. |
 | `test_stations.py`, 500 subspaces a day apart | After one trade in the latest, all 499 other trades get `PARADOX`, and all 2,000 purchases succeed. |
 | `game_rules --scale 0.01`, ten faults | No violation; 108 merges, 91 splits and 1,959 purchases checked. |
+| The same with seed 2, twice | No violation. Its three `PERMISSION_DENIED` are true: the player does not own the vessel. They come just after a login, so a bot probably finishes the visit of its previous account. |
+| The Python SDK of 3f07c25, watching a dock, purchase, merge and split | Its view stays complete, loses the visitor when the host gains the ports, and gains the part. |
 | Simulator, seeds 1 to 160 | 159 pass, with 266 merges, 202 splits and 769 purchases checked. |
 | Seeds 201 to 440, with authority and searches in the workload | All pass, with 375 merges, 268 splits and 1,046 purchases checked. |
 | Seed 111 | Fails liveness: a landing took 1.06 s. With `max_view_size` 3 its scene's member limit doubled from 6 to 48, in four queries one after another. No new request is involved, but a split adds a vessel at the same position. |
