@@ -17,9 +17,6 @@ constexpr uint64_t kHalfRateSlots = 0b10100;
 constexpr int kMinSteadyUpdateSlots = 12;
 // A busier loop seldom sleeps, and would take too long to work off what a sleep has left pending.
 constexpr double kMaxCoalescingUtilization = 0.7;
-// Gateway loops have their last tick this long before a round, so even a loop that relays their
-// replies may sleep from then on.
-constexpr Duration kRoundTail = 1500us;
 // Above this, deliveries are too late to wait for a longer round too.
 constexpr double kMaxHalfRateUtilization = 0.4;
 constexpr Duration kUtilizationSampleInterval = 250ms;
@@ -56,16 +53,10 @@ void RoundScheduler::request_round(RoundCause cause) {
       !is_deferred && now >= next_token_time_ && !has_steady_updates(position.slot);
   const Duration delay =
       starts_at_once ? Duration() : get_delay_to_next_slot(position, is_deferred);
-  if (!timer_.is_running() || due_time_ > now + delay) {
-    due_time_ = now + delay;
-    timer_.start(delay);
-    if (coalescing_end_time_ > due_time_) set_coalescing_end_time(due_time_);
-  }
-  if (!is_round_open_ && !coalescing_end_time_ && due_time_ > now &&
-      due_time_ - now <= kRoundTail && has_steady_updates(position.slot) &&
-      utilization_ <= kMaxCoalescingUtilization) {
-    set_coalescing_end_time(due_time_);
-  }
+  if (timer_.is_running() && due_time_ <= now + delay) return;
+  due_time_ = now + delay;
+  timer_.start(delay);
+  if (coalescing_end_time_ > due_time_) set_coalescing_end_time(due_time_);
 }
 
 bool RoundScheduler::admit_early_send() {
@@ -108,8 +99,7 @@ void RoundScheduler::record_progress(bool has_uncommitted_entry, bool has_unsync
 
   const SlotPosition position = get_position();
   const MonotonicTime now = loop_.get_time();
-  const bool is_in_tail = options_.round_interval - position.phase <= kRoundTail;
-  if ((!options_.coalesces_wakeups && !is_in_tail) || !has_steady_updates(position.slot) ||
+  if (!options_.coalesces_wakeups || !has_steady_updates(position.slot) ||
       utilization_ > kMaxCoalescingUtilization) {
     return;
   }
