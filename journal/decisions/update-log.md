@@ -59,6 +59,8 @@ measurement**, so part of the figure belongs to the import; this follows from th
   computation: the core stalls once its fill buffers are taken. Only fewer lines help.
 - **Prefetching only the fields that an update reads.** It gained nothing for sessions. For accounts, a field that was added at the end then took a sixth of an apply, so they are prefetched whole again.
 - **Shells of 66 km instead of 33 in the scene index, and a scan of shells without branches.** Matching took 12.1% of the profile against 12.5, which the cleared bands explain.
+- **A commit loop that sleeps through the last 1.5 ms of each round**, also beside gateway loops. Committed and reverted ("Try sleeping through the end of each round"). With 4,200 players it woke 1,550 times a second
+  instead of 1,810. The loops took 0.44 cores against 0.50, but the unchanged gateway loops fell as much, and the median `update_ack` rose from 8.1 to 8.7 ms.
 - **Huge pages.** The heap has them already. In the probe they save a third to a half of a miss to main memory.
 
 ## What holds the rest
