@@ -36,14 +36,14 @@ Two processes could still differ by a third, so the last comparisons switched be
 | bands are cleared, not erased, after a match | The vessel is deferred again within 200 ms. | Erasing was 1.7% of the scene loop. |
 | population from clock changes | A leader recounted 2,500 logins four times a second. Unclaimed logins are now sought only after a claim was lost. | The scan was 5 to 6% of a commit loop. The node benchmark has no leader. |
 | fewer refreshes of vessels that no query meets | One for 16,384 stale vessels and query, instead of 2,048. Queries have long ceased to scan all bands. | Refreshes and merges 3.8 to 1.2% of the profile, queries 3.8 to 4.3%: 5% of the scene loop and workers. |
-| scenes sorted by radial range and end time | A match read 48 blocks, whose rows of a relevant radius and time would have filled 11. The table is now sorted again whenever a twelfth of it has changed, in one task of about 0.25 µs a row. | Matching 12.2 to 10.6% of the profile, sorting included, while applying rose from 15.1 to 15.9. Sorting after a thirty-second gave 9.2 plus 1.6. |
+| scenes sorted by radial range and end time | A match read 48 blocks, whose rows of a relevant radius and time would have filled 11. The table is now sorted again whenever a twelfth of it has changed, in one task of about 0.25 µs a row. A body has a table for each 8,192 rows, which bounds that task. | Matching 12.2 to 10.6% of the profile, sorting included, while applying rose from 15.1 to 15.9. Sorting after a thirty-second gave 9.2 plus 1.6. |
 | scene loops wake every 2 ms | The [gateways' ticks](gateway-ticks.md), while updates arrive in every round. A loop that awaits a worker is exempt: only four reads of definitions and two large queries run at a time, and ticks would cap their rate. | Three scene loops, side by side: 0.18 to 0.12 cores with 4,200 players, and 0.18 to 0.10 with 3,000. Delivery and landing p99 were within 4 ms. About 1,100 wake-ups a second became 540. |
 
 **The log.** Each loop appended a superseded update to a buffer of its vessel. The 12,000 burning vessels fit the last-level cache, but the end of such a buffer never does, so each
 update went to main memory twice. It also delayed a later load that could not be forwarded from its store, which is why `get_max_thrust_displacement` headed the scene loop's profile. The writer now
 appends to one log per shard and checkpoint, with a pointer to the vessel's previous record, and passes the address on. The queue carries that, the changed words of the payload and two numbers of the tube:
 150 bytes instead of 350. A checkpoint pays for the pointers. Prefetching the whole log in order left it at 90 ns a version; following 48 lists in turns restored the old cost.
-In `writes`, whose longest lists exceed the cache, `store` became dearer: 1.7 µs per update instead of 1.35, in one pair of runs at an eighth of the size whose totals were 10.0 and 12.6.
+In `writes`, whose longest lists exceed the cache, `store` became dearer: 1.7 µs per update instead of 1.35, in one pair of runs at an eighth of the size whose measured phases took 9.0 and 11.7 µs per update in all.
 
 ## Compaction
 

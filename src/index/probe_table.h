@@ -15,11 +15,14 @@ struct SceneSummary {
   const PreparedTube* tube = nullptr;
 };
 
-// The probes of the scenes around one body. Queries outnumber changes a hundred times, so the rows
+// Probes of scenes around one body. Queries outnumber changes a hundred times, so the rows
 // are sorted again after every few changes: into groups by radial range, and within each group by
 // the end of the scene. A query then reads full blocks, and few that end before its time.
 class ProbeTable {
  public:
+  // It includes some erased rows.
+  size_t get_row_count() const { return scenes_.size(); }
+
   // The table keeps `row_index` up to date until the row is erased.
   void insert_row(const Probe& probe, const SceneSummary& scene, uint32_t& row_index);
   void erase_row(uint32_t row_index);

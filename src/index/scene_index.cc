@@ -10,11 +10,16 @@ namespace subspace {
 struct SceneIndex::Scene {
   uint64_t key;
   PreparedTube tube;
+  size_t table_index = 0;
   // The table writes to them, so they never move.
   std::vector<uint32_t> row_indexes;
 };
 
 namespace {
+
+// A table is sorted in one task, which then takes about 2 ms. A larger one would be hardly more
+// selective.
+constexpr size_t kMaxTableRowCount = 8192;
 
 // A tube that ends within seconds of its epoch spans much less than its orbit does.
 std::optional<RadialRange> find_short_radial_range(const SolarSystem& system, const Tube& tube) {
@@ -49,20 +54,24 @@ void SceneIndex::insert_scene(uint64_t key, const Tube& tube) {
 
   const std::vector<Probe> probes = make_probes(scene->tube);
   scene->row_indexes.resize(probes.size());
+  std::vector<ProbeTable>& tables = probes_[tube.reference.body.value];
+  const auto has_capacity = [](const ProbeTable& table) {
+    return table.get_row_count() < kMaxTableRowCount;
+  };
+  scene->table_index = std::ranges::find_if(tables, has_capacity) - tables.begin();
+  if (scene->table_index == tables.size()) tables.emplace_back();
   for (size_t index = 0; index < probes.size(); ++index)
-    probes_[tube.reference.body.value].insert_row(probes[index], summary,
-                                                  scene->row_indexes[index]);
+    tables[scene->table_index].insert_row(probes[index], summary, scene->row_indexes[index]);
   scenes_.emplace(key, std::move(scene));
 }
 
 void SceneIndex::erase_scene(uint64_t key) {
   const auto found = scenes_.find(key);
   if (found == scenes_.end()) return;
-  const BodyId body = found->second->tube.get_body().id;
-
+  const Scene& scene = *found->second;
+  ProbeTable& table = probes_[scene.tube.get_body().id.value][scene.table_index];
   // Each erasure may change the later indexes.
-  for (const uint32_t& row_index : found->second->row_indexes)
-    probes_[body.value].erase_row(row_index);
+  for (const uint32_t& row_index : scene.row_indexes) table.erase_row(row_index);
   scenes_.erase(found);
 }
 
@@ -98,10 +107,13 @@ SceneIndex::Candidates SceneIndex::find_candidates(const Tube& tube) const {
   const RadialRange range =
       find_short_radial_range(system_, tube).value_or(get_radial_range(key, is_landed));
   ProbeSelection selection;
-  probes_[tube.reference.body.value].select_rows(range, tube.interval.start, selection);
-  filter_probes(key, is_landed, selection);
   Candidates candidates;
-  append_selected_values(selection, candidates);
+  for (const ProbeTable& table : probes_[tube.reference.body.value]) {
+    selection.clear();
+    table.select_rows(range, tube.interval.start, selection);
+    filter_probes(key, is_landed, selection);
+    append_selected_values(selection, candidates);
+  }
   return candidates;
 }
 

@@ -53,7 +53,7 @@ class SceneIndex {
   const SolarSystem& system_;
   HashMap<uint64_t, std::unique_ptr<Scene>> scenes_;
   // Indexed by body id.
-  std::vector<ProbeTable> probes_;
+  std::vector<std::vector<ProbeTable>> probes_;
 };
 
 }  // namespace subspace

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -320,6 +321,26 @@ TEST_P(IndexTest, SceneIndexEqualsAFullScan) {
     ASSERT_EQ(index.get_scene_count(), scenes.size());
   }
   EXPECT_GT(match_count, 4000);
+}
+
+TEST_P(IndexTest, SceneIndexFindsScenesInEveryTableOfABody) {
+  SceneIndex index(system);
+  const Tube scene{make_landed_motion(BodyId(1), UniverseTime(0), {1e7, 0, 0}),
+                   1000,
+                   {UniverseTime(0), UniverseTime(1000)}};
+  std::set<uint64_t> keys;
+  for (int step = 0; step < 60'000; ++step) {
+    const uint64_t key = generator.draw_integer(40'000);
+    if (step % 4 == 0) {
+      keys.erase(key);
+      index.erase_scene(key);
+    } else {
+      keys.insert(key);
+      index.insert_scene(key, scene);
+    }
+  }
+  ASSERT_GT(keys.size(), 20'000);
+  EXPECT_TRUE(std::ranges::equal(index.find_matches(scene), keys, {}, &SceneMatch::key));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IndexTest, testing::Range<uint64_t>(1, 4));
