@@ -33,6 +33,7 @@ class GatewayPool {
   void set_loads(const internal::GatewayLoads& loads);
 
   bool is_empty() const { return members_.empty(); }
+  uint64_t get_player_count() const { return player_count_; }
   bool contains(NodeId node) const { return find_member(node) != nullptr; }
   // True if every node is a member; or with at least as many gateway loops as other nodes, on at
   // least three machines.

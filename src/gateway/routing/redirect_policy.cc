@@ -63,9 +63,21 @@ std::optional<std::string_view> RedirectPolicy::choose_move_address(const Player
   MonotonicTime& next_time = next_move_times_[*node];
   if (now < next_time) return std::nullopt;
   next_time = std::max(next_time, now - ShardHealth::kSampleInterval) +
-              kMinArrivalInterval * std::ssize(context_.addresses);
+              std::chrono::duration_cast<Duration>(kMinArrivalInterval / estimate_player_share());
   if (pool_.contains(*node)) SUBSPACE_COUNT_PATH("player_moved_by_site");
   return address;
+}
+
+// A few full gateways may feed many new ones as fast as many could.
+double RedirectPolicy::estimate_player_share() const {
+  if (!pool_.serves_all_players() || !pool_.contains(local_node_))
+    return 1.0 / static_cast<double>(std::max<size_t>(context_.addresses.size(), 1));
+  const uint64_t player_count = std::max<uint64_t>(context_.statistics.player_count, 1);
+  // A loop with few players must not wait long for each.
+  constexpr double kMinShare = 0.01;
+  return std::max(kMinShare,
+                  static_cast<double>(player_count) /
+                      static_cast<double>(std::max(pool_.get_player_count(), player_count)));
 }
 
 std::optional<NodeId> RedirectPolicy::choose_move_node(const Player& player) {

@@ -37,6 +37,8 @@ class RedirectPolicy {
   std::optional<std::string_view> choose_move_address(const Player& player);
 
  private:
+  // This loop's share of all players, and so of the moves that a node may receive.
+  double estimate_player_share() const;
   std::optional<NodeId> choose_move_node(const Player& player);
   std::string_view get_address(std::optional<NodeId> node) const;
 
