@@ -17,18 +17,20 @@ def apply_rules(admin):
     admin.run_command("settings", "set", "--file", REPOSITORY / "examples/rules.toml")
 
 
-@pytest.mark.parametrize("example, expected", [
-    ("first_flight.py", "Bought 10 fuel\n"),
-    ("traffic_control.py",
-     "UNREACHABLE\n['Scout', 'Tanker']\nTanker passes in 30 min, with cargo []\n"),
-    ("moon_flight.py", "The probe orbits the Moon\n")])
-def test_example_runs_under_the_rules(admin, example, expected):
+def test_tutorial_runs_in_order_under_the_rules(admin):
     cluster = admin.cluster
-    command = [sys.executable, REPOSITORY / "examples/python" / example,
-               cluster.manifest["nodes"][0]["client_address"], cluster.sign_player_token(),
-               cluster.sign_player_token()]
-    assert subprocess.check_output(command, text=True, timeout=120,
-                                   env={"PYTHONPATH": REPOSITORY / "clients/python"}) == expected
+    arguments = [cluster.manifest["nodes"][0]["client_address"], cluster.sign_player_token(),
+                 cluster.sign_player_token()]
+
+    def run_example(name, *other_arguments):
+        return subprocess.check_output(
+            [sys.executable, REPOSITORY / "examples/python" / name, *arguments, *other_arguments],
+            text=True, timeout=120, env={"PYTHONPATH": REPOSITORY / "clients/python"})
+    assert run_example("first_flight.py") == "Bought 10 fuel\n"
+    assert run_example("moon_flight.py") == "The probe orbits the Moon\n"
+    assert run_example("station.py", admin.token) == "Bought 10 fuel at the Lab of Hub\n"
+    assert run_example("traffic_control.py") == (
+        "UNREACHABLE\n['Scout', 'Tanker']\nTanker passes in 30 min, with cargo []\n")
 
 
 async def test_only_a_service_launches_away_from_the_sites(admin):
