@@ -43,7 +43,7 @@ The search runs the probes of the next hours against the tubes that contain the 
 | 3 h, 10 km, in the past of 10,000 moving vessels in one shard | 539, 833 | 433, 458 |
 
 The last run had a lower load (35), which explains part of its gain: the unchanged listings took 20 to 40% less CPU in it.
-Every page was compared with brute force, and in the first run one search of each size. The last two rows miss the aim of 100 ms. Each node filters all vessels that it holds but answers for a third of them;
+Every page was compared with brute force, and in the first and last runs one search of each size. The last two rows miss the aim of 100 ms. Each node filters all vessels that it holds but answers for a third of them;
 a mask of slots before the filters would save that. A radius that shrinks to the nearest results so far would help wide searches.
 
 The charges are estimates from these runs: 2 ns per row, 25 ns per entry, 50 µs per probe, 0.75 µs per first test, 1.5 µs per exact test and 10 µs per version.
