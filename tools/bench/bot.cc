@@ -280,7 +280,8 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
                                       .clock_offset = session_.get_environment().clock_offset});
   landing_meter_.on_view_update(update, frame_time_);
   if (downloader_) downloader_->on_view_update(update, frame_time_);
-  if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();
+  if ((update.is_landing() || landing_meter_.is_view_complete()) && !client.is_warping())
+    pilot_.on_landing();
 }
 
 void Bot::on_chat_message(const v1::ChatMessage& message) {
