@@ -26,6 +26,8 @@ constexpr Duration kExitTimeout = 1s;
 // gradually, or stay if the partition is short.
 constexpr uint64_t kIdleDisconnectDelaySamples = 4;
 constexpr uint64_t kIdleDisconnectSpreadSamples = 10;
+// Longer than an election, after which the players should return at once.
+constexpr uint64_t kMinSamplesBeforePacedRetries = 20;
 // A client that follows no redirects reconnects by itself, which interrupts it for longer.
 constexpr Duration kHandoverTimeout = 2s;
 
@@ -158,8 +160,12 @@ Refusal Gateway::check_login(const v1::Login& login) const {
 void Gateway::admit_player(ClientConnection& connection, const Identity& identity,
                            const v1::Login& login, const std::optional<Affinity>& affinity) {
   const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
-  if (shard_health_.is_unreachable(shard))
-    return connection.disconnect(make_unreachable_error(shard));
+  if (shard_health_.is_unreachable(shard)) {
+    v1::Error error = make_unreachable_error(shard);
+    if (outage_sample_count_ >= kMinSamplesBeforePacedRetries)
+      error.set_retry_after_ms(admission_.reserve_outage_retry_delay() / 1ms);
+    return connection.disconnect(error);
+  }
   // Before the redirect, which would cost a second handshake.
   if (login.previous_login_id() == 0 && !admission_.can_admit_login())
     return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));

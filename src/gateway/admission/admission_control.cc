@@ -45,9 +45,18 @@ void AdmissionControl::on_login_admitted() { token_count_ -= 1; }
 void AdmissionControl::on_player_left() { token_count_ += 1; }
 
 Duration AdmissionControl::reserve_retry_delay() {
+  return reserve_delay_at_rate(
+      std::max(kMaxRetriesPerSecond * (1 - get_pressure_()), kMinRetriesPerSecond));
+}
+
+// These players will be admitted whatever the pressure, so it must not postpone them.
+Duration AdmissionControl::reserve_outage_retry_delay() {
+  const Duration delay = reserve_delay_at_rate(kMaxRetriesPerSecond);
+  return delay > kMinRetryDelay * 5 / 4 ? delay : 0s;
+}
+
+Duration AdmissionControl::reserve_delay_at_rate(double retries_per_second) {
   const MonotonicTime now = loop_.get_time();
-  const double retries_per_second =
-      std::max(kMaxRetriesPerSecond * (1 - get_pressure_()), kMinRetriesPerSecond);
   const Duration interval = Duration(1s) / std::lround(retries_per_second);
   if (last_retry_time_ + interval > now + kMaxRetryDelay) {
     return kMaxRetryDelay - Duration(loop_.generate_random() % (kMaxRetryDelay.count() / 2));

@@ -24,8 +24,13 @@ class AdmissionControl {
   // When a refused client should return. Each attempt costs a TLS handshake, so clients get
   // successive times at a bounded rate, however many are waiting.
   Duration reserve_retry_delay();
+  // The same for a client whose shard has no quorum. Zero while there are so few of them that their
+  // own backoff suffices.
+  Duration reserve_outage_retry_delay();
 
  private:
+  Duration reserve_delay_at_rate(double retries_per_second);
+
   EventLoop& loop_;
   Callback<double()> get_pressure_;
   double token_count_;

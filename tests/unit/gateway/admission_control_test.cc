@@ -61,6 +61,16 @@ TEST_F(AdmissionControlTest, RetryDelayIsBounded) {
   }
 }
 
+TEST_F(AdmissionControlTest, PacesTheRetriesOfAnOutageOnlyIfThereAreMany) {
+  pressure_ = 1;
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_EQ(admission_.reserve_outage_retry_delay(), 0s);
+    simulation_.run_for(10ms);
+  }
+  for (int count = 0; count < 2500; ++count) admission_.reserve_outage_retry_delay();
+  EXPECT_EQ(admission_.reserve_outage_retry_delay(), 11s);
+}
+
 // 3,000 players fit, and 1,500 more arrive within 15 s. The pressure follows with a lag of 3 s.
 TEST_F(AdmissionControlTest, RushNeitherOvershootsNorCausesManyRetries) {
   int player_count = 3000;
