@@ -21,8 +21,11 @@ constexpr Limit kLimits[] = {{SlowResource::kCpu, 10ms, "CPU: the wait for an ev
                              {SlowResource::kNetwork, 15ms, "network: a round trip"},
                              {SlowResource::kDisk, 10ms, "disk: a log sync"}};
 constexpr int kOutlierFactor = 3;
+constexpr Duration kMaxBusyDelay = 10ms;
 // A single stall, however long, is one sample.
 constexpr size_t kMinOutlierSampleCount = 4;
+// A lossy link delays fewer probes once it is idle, so fewer samples prolong a verdict.
+constexpr size_t kMinProlongingSampleCount = 2;
 // A node without load may only seem healthy, so each relapse doubles this.
 constexpr Duration kRecoveryTime = 10s;
 constexpr int kMaxRecoveryDoublings = 5;
@@ -38,7 +41,8 @@ struct Outlier {
 // The upper median of the peers counts, so nothing moves if half of them are as slow.
 std::optional<Outlier> find_outlier(const NodeDelays& local, Duration busy_delay,
                                     std::span<const NodeDelays> peers, int sensitivity) {
-  if (peers.empty()) return std::nullopt;
+  // An overloaded loop lengthens all three delays, and moving load would add to its work.
+  if (peers.empty() || busy_delay > kMaxBusyDelay) return std::nullopt;
   for (const Limit& limit : kLimits) {
     std::vector<Duration> delays;
     for (const NodeDelays& peer : peers) delays.push_back(peer[limit.resource]);
@@ -78,7 +82,9 @@ void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
                     convert_to_ms(local[slow_resource_]), convert_to_ms(outlier->peer_delay));
     return;
   }
-  healthy_duration_ += kSampleInterval;
+  const bool is_prolonged =
+      is_slow && outlier && outlier_samples_.count() >= kMinProlongingSampleCount;
+  healthy_duration_ = is_prolonged ? 0s : healthy_duration_ + kSampleInterval;
   if (!is_slow) {
     if (healthy_duration_ >= kRelapseWindow) verdict_count_ = 0;
     return;

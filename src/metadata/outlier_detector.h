@@ -29,9 +29,8 @@ class OutlierDetector {
  public:
   static constexpr Duration kSampleInterval = 500ms;
 
-  // `busy_delay` is the delay of the local loops that their own work causes. It is part of all
-  // three delays, and moving load costs more work. `is_peer_slow` says whether another node has
-  // shed its load.
+  // `busy_delay` is the delay of the local loops that their own work causes. `is_peer_slow` says
+  // whether another node has shed its load.
   void add_sample(const NodeDelays& local, Duration busy_delay, std::span<const NodeDelays> peers,
                   bool is_peer_slow);
 

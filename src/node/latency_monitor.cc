@@ -15,6 +15,9 @@ constexpr Duration kProbeInterval = 70ms;
 constexpr size_t kMaxPeerCount = 4;
 // A loop that has had a CPU for this share of a sample is delayed by its own work.
 constexpr double kMinBusyCpuShare = 0.5;
+// After a restart a node catches up, and takes players with cold caches. It is not judged until its
+// replicas have served for this long.
+constexpr Duration kWarmUpTime = 30s;
 
 // A crowd may saturate any one loop but the main loop, whose work is the same on all nodes.
 Duration combine_loop_delays(std::vector<Duration> delays) {
@@ -43,7 +46,8 @@ Duration LatencyMonitor::DelayMeter::take_mean(MonotonicTime now) {
   return std::max(mean, now - start_time_.value_or(now));
 }
 
-LatencyMonitor::LatencyMonitor(NodeContext& node, const ReplicaHost& replicas)
+LatencyMonitor::LatencyMonitor(NodeContext& node, const ReplicaHost& replicas,
+                               bool is_bootstrap_member)
     : node_(node),
       replicas_(replicas),
       loops_(1 + node.secondary_loops.size()),
@@ -52,6 +56,7 @@ LatencyMonitor::LatencyMonitor(NodeContext& node, const ReplicaHost& replicas)
       timer_(node.loop, [this] { on_timer(); }),
       scope_(node.loop) {
   node_.mesh.set_handler(Service::kLatency, this);
+  if (is_bootstrap_member) warm_up_end_time_ = node.loop.get_time();
   timer_.start(kProbeInterval);
 }
 
@@ -152,13 +157,13 @@ Duration LatencyMonitor::take_sync_time() {
                   replicas_.get_log_sync_age());
 }
 
-// A node that has restarted loads and catches up first, and has no load to shed until then.
-bool LatencyMonitor::has_caught_up() {
+bool LatencyMonitor::has_warmed_up(MonotonicTime now) {
   const auto is_serving = [this](ShardId group) {
     return replicas_.get_group_status(group)->is_serving;
   };
-  has_caught_up_ = has_caught_up_ || std::ranges::all_of(replicas_.list_groups(), is_serving);
-  return has_caught_up_;
+  if (!warm_up_end_time_ && std::ranges::all_of(replicas_.list_groups(), is_serving))
+    warm_up_end_time_ = now + kWarmUpTime;
+  return warm_up_end_time_ && now >= *warm_up_end_time_;
 }
 
 void LatencyMonitor::take_sample(MonotonicTime now) {
@@ -184,7 +189,7 @@ void LatencyMonitor::take_sample(MonotonicTime now) {
   }
   delays_[SlowResource::kNetwork] = round_trips.empty() ? 0s : std::ranges::min(round_trips);
 
-  if (!has_caught_up()) return;
+  if (!has_warmed_up(now)) return;
   detector_.add_sample(delays_, combine_loop_delays(std::move(busy_delays)), peer_delays,
                        is_peer_slow);
   const SlowResource resource = detector_.get_slow_resource();

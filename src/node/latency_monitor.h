@@ -16,7 +16,7 @@ namespace subspace {
 // announces the verdict of its OutlierDetector through the router.
 class LatencyMonitor final : private PeerHandler {
  public:
-  LatencyMonitor(NodeContext& node, const ReplicaHost& replicas);
+  LatencyMonitor(NodeContext& node, const ReplicaHost& replicas, bool is_bootstrap_member);
   ~LatencyMonitor() override;
 
   const NodeDelays& get_delays() const { return delays_; }
@@ -61,7 +61,7 @@ class LatencyMonitor final : private PeerHandler {
   void choose_peers();
   void take_sample(MonotonicTime now);
   Duration take_sync_time();
-  bool has_caught_up();
+  bool has_warmed_up(MonotonicTime now);
 
   NodeContext& node_;
   const ReplicaHost& replicas_;
@@ -74,7 +74,8 @@ class LatencyMonitor final : private PeerHandler {
   ReplicationCounters sampled_counters_;
   MonotonicTime sample_time_;
   MonotonicTime next_sample_time_;
-  bool has_caught_up_ = false;
+  // Empty until the replicas of a restarted node serve.
+  std::optional<MonotonicTime> warm_up_end_time_;
   Timer timer_;
   TaskScope scope_;
 };

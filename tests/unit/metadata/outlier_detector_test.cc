@@ -44,9 +44,24 @@ TEST_F(OutlierDetectorTest, LoopDelayExplainsTheOtherDelays) {
 }
 
 TEST_F(OutlierDetectorTest, BusyLoopHidesOnlyTheDelaysThatItExplains) {
+  busy_delay = 8ms;
+  EXPECT_EQ(add_samples({{20ms, 20ms, 12ms}}, 1min), kNone);
+  EXPECT_EQ(add_samples({{20ms, 120ms, 12ms}}, 2s), kNetwork);
+}
+
+TEST_F(OutlierDetectorTest, OverloadedNodeIsNotSlow) {
   busy_delay = 20ms;
-  EXPECT_EQ(add_samples({{40ms, 40ms, 20ms}}, 1min), kNone);
-  EXPECT_EQ(add_samples({{40ms, 140ms, 20ms}}, 2s), kNetwork);
+  EXPECT_EQ(add_samples({{40ms, 140ms, 20ms}}, 1min), kNone);
+}
+
+TEST_F(OutlierDetectorTest, IntermittentDelayProlongsAVerdict) {
+  const NodeDelays slow_link = make_delays(kNetwork, 40ms);
+  ASSERT_EQ(add_samples(slow_link, 2s), kNetwork);
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(add_samples(kHealthy, 1500ms), kNetwork);
+    ASSERT_EQ(add_samples(slow_link, 500ms), kNetwork);
+  }
+  EXPECT_EQ(add_samples(kHealthy, 10s), kNone);
 }
 
 TEST_F(OutlierDetectorTest, IgnoresShortDelaysAndOccasionalStalls) {
