@@ -31,3 +31,21 @@ every delivery for half writes, whatever the status. It cannot tell which vessel
 see which intents have stalled; `ShardOutageTest` checks that.
 
 The simulator's fault `stop_shard` pauses two replicas of one shard for 4 to 12 s.
+
+## Measurements
+
+`shard_outage` with 1,200 players, checked, on a busy 32-core machine: no violation, and 737 incomplete landings. The players of the healthy cell had
+a p99 of 17 ms for `update_ack` and 88 ms for `update_delivery` in the worst window. The report counts a landing or login only once its view is complete, and
+commands and chat for the stopped cell as infinite, so those waits read as missed. It has not run at full size.
+
+## The stopped players' retries
+
+Each stopped player logs in again about once a second, with a handshake, at the gateways of everybody else. From 2 s into an outage, a loop
+hands out retry times at 250 a second, as it does under overload, but whatever the pressure. A cold start is paced in the same way.
+
+| 6,000 players, 6 CPUs, one run each on a busy machine | server cores in the outage | healthy players' `update_ack` p99: outage, recovery | view gap after the return |
+|---|---|---|---|
+| The SDK's backoff | 2.20 | 51 ms, 86 ms | 3.4 s |
+| Paced | 1.55 | 29 ms, 1,311 ms | 3.8 s |
+
+The host's load average passed 100 at the end of the second run, so its 1,311 ms are unexplained rather than a result.

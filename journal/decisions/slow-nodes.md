@@ -47,4 +47,22 @@ and `landing`, which were 26, 96 and 102 before.
 
 **The 10 s are missed for the link, at about 20 s, and for the CPU, at over 30 s.** A gateway loop redirects at most 500 players a second, so
 20,000 on four loops take 10 s; the bots then used 10.5 of their 11 CPUs. A starved node has to redirect with the CPU that it lacks. The write gap
-under the quota was 13 s, and the view gap 21 s. Next: hint all players at once, and let the targets pace them.
+under the quota was 13 s, and the view gap 21 s. 
+## A window of redirects
+
+Hinting all players at once would queue 20,000 handshakes, and the clients would abandon them after 750 ms. So each loop keeps 300 hints
+pending, and sends another when a player has left, or after 1 s. The pace then follows the targets, and not the slow node's timer.
+
+In [one run at full size](../measurements/faults-at-full-size.md), the waits held again 7 s after the link became slow, and 14 s after the CPU quota, `correction` aside.
+The bots had also become cheaper since the run above, and they shared UDP sockets, so the window's own gain is not isolated.
+
+## False verdicts
+
+| case | cause | change |
+|---|---|---|
+| Under `combined`, a busy node blamed its CPU. | A loop's delay does not tell a lack of CPU from too much work. | A loop that got a CPU for half of the sample is busy. The limits rise to three times its delay. |
+| 21 s after a cold start, a saturated node blamed its network: 121 ms against 6 ms. | Not established. A round trip may take several iterations of a busy loop, or queue behind catch-up. | No verdict while busy loops delay by over 10 ms, nor for 30 s after a restart. |
+| With 5% loss, the verdict ended after 11 s and came again. | An idle link loses few probes, so four samples of six were rare. | Two of six prolong a verdict. |
+
+The last two changes have unit tests, but no run at full size. The price of the first two: a CPU that is slow but always available is
+not detected, nor is a slow link on an overloaded node.
