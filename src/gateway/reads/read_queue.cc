@@ -19,6 +19,11 @@ v1::Reply make_retry_reply(const v1::Error& failure) {
       v1::OUTCOME_UNKNOWN, "the details of the refusal were not read: {}", failure.message()));
 }
 
+v1::Reply make_expiry_reply(const v1::Error& failure) {
+  return make_error_reply(
+      make_error(v1::UNAVAILABLE, "the read has waited too long: {}", failure.message()));
+}
+
 ReplyCallback request_retry_on_failure(ReplyCallback on_reply) {
   return [on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     on_reply(reply.error().code() == v1::UNAVAILABLE ? make_retry_reply(reply.error()) : reply);
@@ -148,7 +153,9 @@ Duration ReadQueue::start_lane(Lane& lane) {
 void ReadQueue::finish_read(uint64_t request_id, const v1::Reply& reply) {
   --unanswered_count_;
   if (!pages_.reads.has_running_items()) page_reservation_.set_bytes(0);
-  send_reply_(request_id, reply);
+  // A read keeps the time at which it started, and the cleanup floor follows the player's.
+  const bool has_expired = reply.error().code() == v1::TARGET_IN_PAST;
+  send_reply_(request_id, has_expired ? make_expiry_reply(reply.error()) : reply);
   schedule_reads();
 }
 
