@@ -62,7 +62,7 @@ The bots had also become cheaper since the run above, and they shared UDP socket
 |---|---|---|
 | Under `combined`, a busy node blamed its CPU. | A loop's delay does not tell a lack of CPU from too much work. | A loop that got a CPU for half of the sample is busy. The limits rise to three times its delay. |
 | 21 s after a cold start, a saturated node blamed its network: 121 ms against 6 ms. | Not established. A round trip may take several iterations of a busy loop, or queue behind catch-up. | No verdict while busy loops delay by over 10 ms, nor for 30 s after a restart. |
-| With 5% loss, the verdict ended after 11 s and came again. | An idle link loses few probes, so four samples of six were rare. | Two of six prolong a verdict. |
+| With 5% loss, the verdict ended after 11 s and came again. | An idle link loses few probes, so four samples of six were rare. | One sample with the same resource prolongs a verdict. Two of six were too many: with 4,800 players, that verdict ended after 28 s. |
 
 The last two changes have unit tests, but no run at full size. The price of the first two: a CPU that is slow but always available is
 not detected, nor is a slow link on an overloaded node.

@@ -24,8 +24,6 @@ constexpr int kOutlierFactor = 3;
 constexpr Duration kMaxBusyDelay = 10ms;
 // A single stall, however long, is one sample.
 constexpr size_t kMinOutlierSampleCount = 4;
-// A lossy link delays fewer probes once it is idle, so fewer samples prolong a verdict.
-constexpr size_t kMinProlongingSampleCount = 2;
 // A node without load may only seem healthy, so each relapse doubles this.
 constexpr Duration kRecoveryTime = 10s;
 constexpr int kMaxRecoveryDoublings = 5;
@@ -82,8 +80,8 @@ void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
                     convert_to_ms(local[slow_resource_]), convert_to_ms(outlier->peer_delay));
     return;
   }
-  const bool is_prolonged =
-      is_slow && outlier && outlier_samples_.count() >= kMinProlongingSampleCount;
+  // A lossy link delays few probes once it is idle, so a single sample prolongs its verdict.
+  const bool is_prolonged = outlier && outlier->limit.resource == slow_resource_;
   healthy_duration_ = is_prolonged ? 0s : healthy_duration_ + kSampleInterval;
   if (!is_slow) {
     if (healthy_duration_ >= kRelapseWindow) verdict_count_ = 0;

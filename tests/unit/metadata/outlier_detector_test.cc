@@ -58,7 +58,7 @@ TEST_F(OutlierDetectorTest, IntermittentDelayProlongsAVerdict) {
   const NodeDelays slow_link = make_delays(kNetwork, 40ms);
   ASSERT_EQ(add_samples(slow_link, 2s), kNetwork);
   for (int count = 0; count < 20; ++count) {
-    ASSERT_EQ(add_samples(kHealthy, 1500ms), kNetwork);
+    ASSERT_EQ(add_samples(kHealthy, 9s), kNetwork);
     ASSERT_EQ(add_samples(slow_link, 500ms), kNetwork);
   }
   EXPECT_EQ(add_samples(kHealthy, 10s), kNone);
