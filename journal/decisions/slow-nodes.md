@@ -64,5 +64,9 @@ The bots had also become cheaper since the run above, and they shared UDP socket
 | 21 s after a cold start, a saturated node blamed its network: 121 ms against 6 ms. | Not established. A round trip may take several iterations of a busy loop, or queue behind catch-up. | No verdict while busy loops delay by over 10 ms, nor for 30 s after a restart. |
 | With 5% loss, the verdict ended after 11 s and came again. | An idle link loses few probes, so four samples of six were rare. | One sample with the same resource prolongs a verdict. Two of six were too many: with 4,800 players, that verdict ended after 28 s. |
 
-The last two changes have unit tests, but no run at full size. The price of the first two: a CPU that is slow but always available is
+The last two changes have no run at full size. With 4,800 players, checked, one verdict then covered 50 s of loss, and every wait held from 10 s on.
+**A lasting CPU quota still disturbs twice:** the idle node seemed healthy after 11 s, took load for 9 s, and relapsed, with up to 11% of a second's acknowledgements late.
+Only the doubled recovery time limits that.
+
+The price of the first two: a CPU that is slow but always available is
 not detected, nor is a slow link on an overloaded node.
