@@ -103,7 +103,7 @@ void EpollLoop::run() {
 
 void EpollLoop::run_once(Duration max_wait) {
   const bool is_paced = sleep_until_tick(max_wait);
-  if (is_paced || is_paced_) collect_foreign_tasks(is_paced);
+  if (is_paced != is_paced_) collect_foreign_tasks(is_paced);
   if (!is_paced) sleep_while_coalescing(max_wait);
   const timespec timeout = convert_to_timespec(is_paced ? Duration() : get_wait_time(max_wait));
   std::array<epoll_event, kMaxEventsPerIteration> events;
@@ -120,6 +120,11 @@ void EpollLoop::run_once(Duration max_wait) {
   }
   run_expired_timers();
   run_posted_tasks();
+  if (is_paced) {
+    // After the timers' output has left, since a tick is their deadline.
+    collect_foreign_tasks(is_paced);
+    run_posted_tasks();
+  }
   run_class_quantum(start_time);
 }
 
