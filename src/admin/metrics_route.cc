@@ -196,7 +196,7 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
   add_peer_metrics(metrics, context.node.get_context().mesh);
   if (const GatewayServices* services = context.node.find_gateway_services()) {
     metrics.add_gauge("subspaces", "Subspaces with online players, in the whole cluster",
-                      services->directory.get_populated_count());
+                      services->directory.subspaces.get_populated_count());
     metrics.add_gauge("view_complete", "1 if every shard has a current feed",
                       services->views.is_complete());
     metrics.add_counter("datagram_authentication_failures", "Forged, damaged or stray datagrams",

@@ -27,7 +27,7 @@ struct GatewayDependencies {
   const TokenVerifier& tokens;
   const Router& router;
   ShardClient& shards;
-  const SubspaceDirectory& directory;
+  NodeDirectory& directory;
   ViewService& views;
   OperatorService& operations;
   const ClusterClock& clock;
@@ -45,9 +45,8 @@ struct GatewayOptions {
   // How long a vessel state may wait to share a frame; chat waits two thirds of it. Above 50 ms,
   // two updates of a close flight share one.
   Duration delivery_delay = 76ms;
-  // The same for a channel with more than about broadcast_reader_count readers in the cluster.
+  // The same for a broadcast channel; see ShardServerOptions::broadcast_reader_count.
   Duration broadcast_delay = 410ms;
-  size_t broadcast_reader_count = 6'000;
   // For frames that are arriving, and requests that their shards have not answered.
   size_t input_budget_bytes = size_t{48} << 20;
   // For replies that are being read, and output that clients have not taken.
@@ -65,22 +64,13 @@ struct GatewayContext : GatewayDependencies {
         scheduler(loop, options.delivery_delay, options.broadcast_delay,
                   [this](Duration lateness) { views.report_frame_lateness(lateness); }),
         liveness_timers(loop, kLivenessResolution),
-        chat(loop, scheduler, shards,
-             [this](size_t reader_count) { return is_broadcast(reader_count); }) {}
-
-  // A channel's share of this node's players estimates its share of the cluster's.
-  bool is_broadcast(size_t local_reader_count) const {
-    return local_reader_count >= 50 && local_reader_count * directory.get_total_population() >
-                                           options.broadcast_reader_count * statistics.player_count;
-  }
+        chat(loop, scheduler, shards) {}
 
   const GatewayOptions options;
   FrameScheduler scheduler;
   CoarseTimers<> liveness_timers;
   ChatHub chat;
   GroupBarrier group_barrier{loop, shards};
-  DirectoryBarrier event_barrier{loop, shards, directory, /*shard_count=*/1};
-  DirectoryBarrier directory_barrier{loop, shards, directory, shards.get_shard_count()};
   GatewayStatistics statistics;
   Timer buffer_timer{loop, [this] { buffers.poll(loop.get_time()); }};
   BufferAdmission buffers{

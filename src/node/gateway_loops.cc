@@ -50,7 +50,8 @@ void GatewayLoops::start_loop(Loop& loop, std::optional<size_t> group_index,
   LoopContext& context = loop.context;
   loop.services = std::make_unique<GatewayServices>(GatewayServicesDependencies{
       context, node_.options, solar_system, is_main_loop(loop) ? node_.tokens : loop.tokens,
-      definitions_, group_index ? &group_ : nullptr, group_index.value_or(0),
+      definitions_, is_main_loop(loop) ? nullptr : &find_main_services()->directory,
+      group_index ? &group_ : nullptr, group_index.value_or(0),
       [this, &context] { return get_loop_pressure(context.loop); }});
   loop.services->operations.set_settings_handler(
       std::bind_front(&GatewayLoops::change_settings, this, std::ref(context.loop)));

@@ -42,17 +42,20 @@ std::vector<std::string> list_client_addresses(const LoopContext& context) {
 GatewayServices::GatewayServices(GatewayServicesDependencies dependencies)
     : context(dependencies.context),
       validator(context.settings, dependencies.solar_system),
-      directory(context.loop, Milliseconds(context.settings.subspace_retention_ms())),
       shards(context.loop, context.network, context.router, context.settings),
+      directory(
+          dependencies.directory != nullptr
+              ? *dependencies.directory
+              : own_directory.emplace(context.loop, shards,
+                                      Milliseconds(context.settings.subspace_retention_ms()))),
       views(context.loop, context.network, context.router, context.clock, context.settings,
             dependencies.solar_system, dependencies.options.view),
       operations(context.loop, context.settings, context.topology->cluster_id(), validator,
-                 context.clock, shards, views, directory),
+                 context.clock, shards, views, directory.subspaces),
       gateway({context.loop, context.settings, validator, dependencies.tokens, context.router,
                shards, directory, views, operations, context.clock, dependencies.definitions},
               context.network.get_local_node(), make_gateway_options(dependencies),
               std::move(dependencies.get_pressure), dependencies.group, dependencies.group_index) {
-  shards.set_directory_listener(&directory);
   const auto [local_node, local_loop] = context.network.get_local_endpoint();
   if (local_loop != kMainLoop || find_node_record(*context.topology, local_node)->is_gateway_only())
     shards.enable_update_batching(context.clock, dependencies.options.replication.round_interval);
@@ -62,7 +65,9 @@ void GatewayServices::apply_topology() {
   const internal::Topology& topology = *context.topology;
   const auto previous = std::exchange(applied_topology, context.topology);
   if (topology.settings_version() != previous->settings_version()) {
-    directory.set_retention(Milliseconds(context.settings.subspace_retention_ms()));
+    if (own_directory)
+      own_directory->subspaces.set_retention(
+          Milliseconds(context.settings.subspace_retention_ms()));
     gateway.announce_settings(previous->settings());
   }
   shards.set_settings_version(topology.settings_version());

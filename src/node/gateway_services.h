@@ -6,8 +6,7 @@
 #include "node/loop_context.h"
 #include "node/node_options.h"
 #include "operations/operator_service.h"
-#include "shard_link/shard_client.h"
-#include "shard_link/subspace_directory.h"
+#include "shard_link/directory_barrier.h"
 #include "view/view_service.h"
 
 namespace subspace {
@@ -18,6 +17,8 @@ struct GatewayServicesDependencies {
   const SolarSystem& solar_system;
   const TokenVerifier& tokens;
   DefinitionCache& definitions;
+  // That of the main loop's services, or null for those.
+  NodeDirectory* directory;
   // Null if the loop takes no clients.
   GatewayGroup* group;
   size_t group_index;
@@ -38,8 +39,10 @@ struct GatewayServices {
 
   LoopContext& context;
   RequestValidator validator;
-  SubspaceDirectory directory;
   ShardClient shards;
+  // Only the main loop has one.
+  std::optional<NodeDirectory> own_directory;
+  NodeDirectory& directory;
   ViewService views;
   OperatorService operations;
   Gateway gateway;

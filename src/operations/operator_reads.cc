@@ -155,7 +155,7 @@ void OperatorReads::add_real_times(v1::Reply page, ReplyCallback on_reply) {
 
 void OperatorReads::list_subspaces(const v1::ListSubspaces& request, MonotonicTime deadline,
                                    ReplyCallback on_reply) {
-  if (shards_.is_directory_current()) {
+  if (directory_.is_current(loop_.get_time())) {
     v1::Reply reply;
     *reply.mutable_operator_result()->mutable_subspaces() =
         directory_.list_subspaces(request, settings_.max_page_size(), clock_.get_time());

@@ -146,6 +146,11 @@ void read_storage_table(TomlReader table, NodeConfig& config) {
   table.read_duration("floor_interval_s", config.node.shard_server.floor_interval, 1s, 100ms);
 }
 
+void read_chat_table(TomlReader table, ShardServerOptions& options) {
+  table.read_integer("broadcast_reader_count", options.broadcast_reader_count, 1, 100'000'000);
+  table.read_integer("max_broadcasts_per_second", options.max_broadcasts_per_second, 0, 1000);
+}
+
 // A provider signs for other applications too, and perhaps for other tenants.
 void read_jwks_keys(TomlReader& table, NodeConfig& config) {
   table.read_string("jwks_url", config.jwks_url);
@@ -273,6 +278,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   read_admin_table(root.get_table("admin"), config);
   read_tokens_table(root.get_table("tokens"), config);
   read_storage_table(root.get_table("storage"), config);
+  read_chat_table(root.get_table("chat"), config.node.shard_server);
   config.object_store =
       read_object_store_table(root.get_table("object_store"), config.node.history.tiering);
   read_replication_table(root.get_table("replication"), config.node);

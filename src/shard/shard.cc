@@ -166,6 +166,9 @@ Status Shard::apply_command(std::string_view encoded) {
       },
       [&](DeliveryCommand& delivery) { mailboxes_.accept_delivery(delivery); },
       [&](OperatorCommand& request) { operator_commands_.apply_command(origin, request); },
+      [&](LimitChannelCommand& limit) {
+        chat_.limit_channel(limit.channel, limit.max_messages_per_second);
+      },
       [&](RealTimeCommand& time) { real_times_.set_offset(context_.now, time.offset_ms); },
       [&](SetSettingsCommand& change) {
         change_settings(change);

@@ -24,8 +24,11 @@ void send_detach(PeerNetwork& network, Endpoint gateway, const link::Header& hea
 }
 
 AttachmentSet::AttachmentSet(PeerNetwork& network, const Shard& shard,
-                             const link::Progress& progress)
-    : network_(network), shard_(shard), progress_(progress) {
+                             const link::Progress& progress, size_t broadcast_reader_count)
+    : network_(network),
+      shard_(shard),
+      progress_(progress),
+      broadcast_reader_count_(broadcast_reader_count) {
   const PlayerTables& players = shard.get_players();
   players.sessions.visit_records([&](PlayerId player, const SessionState& session) {
     if (session.login)
@@ -35,13 +38,18 @@ AttachmentSet::AttachmentSet(PeerNetwork& network, const Shard& shard,
 
 void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
                                    const link::Attach& request) {
-  Attachment attachment{{network_, gateway, Service::kShardClient, header}, progress_};
-  const link::FlatPopulation& population = population_.get_population();
-  link::Attached snapshot{.progress = progress_,
-                          .population = {population.begin(), population.end()},
-                          .events = shard_.get_events(),
-                          .latest_start = {shard_.get_reference().get_latest_start()},
-                          .departure_times = shard_.get_clocks().get_departure_times()};
+  std::unique_ptr<Attachment>& entry = attachments_by_gateway_[header.gateway_id];
+  entry.reset(new Attachment{
+      {network_, gateway, Service::kShardClient, header}, progress_, ReaderCounts(reader_totals_)});
+  Attachment& attachment = *entry;
+  link::Attached snapshot{.progress = progress_};
+  if (gateway.loop == kMainLoop) {
+    const link::FlatPopulation& population = population_.get_population();
+    snapshot.population = {population.begin(), population.end()};
+    snapshot.events = shard_.get_events();
+    snapshot.latest_start = {shard_.get_reference().get_latest_start()};
+    snapshot.departure_times = shard_.get_clocks().get_departure_times();
+  }
   const PlayerTables& players = shard_.get_players();
   for (const link::Claim& claim : request.claims) {
     const Account* account = players.accounts.find(claim.player);
@@ -54,7 +62,6 @@ void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
     }
   }
   attachment.writer.append_leader_message(std::move(snapshot));
-  attachments_by_gateway_[header.gateway_id] = std::make_unique<Attachment>(std::move(attachment));
   has_lost_claims_ = true;
 }
 
@@ -95,18 +102,24 @@ void AttachmentSet::forget_node(NodeId node) {
 }
 
 void AttachmentSet::subscribe(Attachment& attachment, const link::Subscribe& request) {
-  attachment.channel_keys.insert(make_channel_key(request.channel));
+  attachment.readers.set_count(make_channel_key(request.channel), request.reader_count);
   const ChannelState& channel = shard_.get_chat().get_channel(request.channel);
   append_message(attachment, link::Subscribed{request.channel, channel.newest_sequence});
   for (const ChannelState::RedactionNotice& notice : channel.recent_redactions) {
     if (request.resume_time && notice.time >= *request.resume_time) {
-      append_message(attachment, make_redaction_notice(request.channel, notice.sequence));
+      append_message(attachment,
+                     link::ChannelMessage{make_redaction_notice(request.channel, notice.sequence)});
     }
   }
   if (!request.resume_time) return;
   for (const auto& [sender, time] : shard_.get_chat().get_recent_sender_redactions()) {
     if (time + kMaxAnnouncementDelay >= *request.resume_time) on_sender_redacted(sender);
   }
+}
+
+bool AttachmentSet::is_broadcast(const v1::Channel& channel) const {
+  const auto entry = reader_totals_.find(make_channel_key(channel));
+  return entry != reader_totals_.end() && entry->second > broadcast_reader_count_;
 }
 
 bool AttachmentSet::is_claimed(const Login& login) const {
@@ -125,7 +138,7 @@ size_t AttachmentSet::publish_population() {
   for (const SubspaceId subspace : std::exchange(departed_subspaces_, {})) {
     if (!population_.get_population().contains(subspace)) change.counts[subspace] = 0;
   }
-  if (!change.counts.empty()) broadcast_message(std::move(change));
+  if (!change.counts.empty()) publish_to_directories(std::move(change));
   return population_.get_login_count();
 }
 
@@ -176,20 +189,21 @@ void AttachmentSet::on_account_changed(const Login& login, const Account& accoun
 
 void AttachmentSet::on_chat_message(const v1::ChatMessage& message) {
   const std::string channel_key = make_channel_key(message.channel());
-  const link::LeaderMessage link_message = message;
+  const link::LeaderMessage link_message =
+      link::ChannelMessage{message, is_broadcast(message.channel())};
   for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
-    if (attachment->channel_keys.contains(channel_key)) append_message(*attachment, link_message);
+    if (attachment->readers.contains(channel_key)) append_message(*attachment, link_message);
   }
 }
 
 void AttachmentSet::on_events_changed() {
-  broadcast_message(shard_.get_events());
+  publish_to_directories(shard_.get_events());
   on_median_changed();
 }
 
 void AttachmentSet::on_median_changed() {
   if (shard_.get_context().shard != ShardId(0)) return;
-  broadcast_message(link::LatestStart{shard_.get_reference().get_latest_start()});
+  publish_to_directories(link::LatestStart{shard_.get_reference().get_latest_start()});
 }
 
 void AttachmentSet::report_progress(Attachment& attachment) const {
@@ -212,9 +226,10 @@ Attachment* AttachmentSet::append_message(const Origin& origin,
   return entry->second.get();
 }
 
-void AttachmentSet::broadcast_message(const link::LeaderMessage& message) {
-  for (auto& [gateway_id, attachment] : attachments_by_gateway_)
-    append_message(*attachment, message);
+void AttachmentSet::publish_to_directories(const link::LeaderMessage& message) {
+  for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
+    if (attachment->writer.get_peer().loop == kMainLoop) append_message(*attachment, message);
+  }
 }
 
 }  // namespace subspace

@@ -6,6 +6,7 @@
 #include "shard/shard.h"
 #include "shard_link/link_frame.h"
 #include "shard_link/population_counter.h"
+#include "shard_link/reader_counts.h"
 
 namespace subspace {
 
@@ -13,8 +14,8 @@ namespace subspace {
 struct Attachment {
   link::FrameWriter writer;
   link::Progress reported_progress;
+  ReaderCounts readers;
   HashSet<uint64_t> claimed_login_ids;
-  HashSet<std::string> channel_keys;
   // No later command of this attachment may be proposed.
   bool has_dropped_command = false;
 };
@@ -23,7 +24,8 @@ struct Attachment {
 class AttachmentSet final : public ShardListener {
  public:
   // `progress` is the replica's position, which moves before an entry is applied.
-  AttachmentSet(PeerNetwork& network, const Shard& shard, const link::Progress& progress);
+  AttachmentSet(PeerNetwork& network, const Shard& shard, const link::Progress& progress,
+                size_t broadcast_reader_count);
 
   // Replaces any earlier attachment of the gateway.
   void attach_gateway(Endpoint gateway, const link::Header& header, const link::Attach& request);
@@ -34,6 +36,8 @@ class AttachmentSet final : public ShardListener {
   void forget_node(NodeId node);
 
   void subscribe(Attachment& attachment, const link::Subscribe& request);
+  // Whether the gateways have reported more than broadcast_reader_count readers.
+  bool is_broadcast(const v1::Channel& channel) const;
   bool is_claimed(const Login& login) const;
   void release_claim(Attachment& attachment, uint64_t login_id);
   // Whether some login may have become unclaimed since the previous call.
@@ -63,11 +67,14 @@ class AttachmentSet final : public ShardListener {
   void append_message(Attachment& attachment, const link::LeaderMessage& message) const;
   // Returns null, and drops `message`, if the gateway is not attached.
   Attachment* append_message(const Origin& origin, const link::LeaderMessage& message);
-  void broadcast_message(const link::LeaderMessage& message);
+  // To the attachments of main loops, which keep the directories of their nodes.
+  void publish_to_directories(const link::LeaderMessage& message);
 
   PeerNetwork& network_;
   const Shard& shard_;
   const link::Progress& progress_;
+  const size_t broadcast_reader_count_;
+  ReadersByChannel reader_totals_;
   boost::container::flat_map<uint64_t, std::unique_ptr<Attachment>> attachments_by_gateway_;
   bool has_lost_claims_ = true;
   PopulationCounter population_;

@@ -2,9 +2,14 @@
 
 namespace subspace {
 
-void DirectoryBarrier::await_directory(DoneCallback on_done) {
-  next_callbacks_.push_back(std::move(on_done));
-  if (pending_query_count_ == 0) start_queries();
+void DirectoryBarrier::await_directory(EventLoop& caller, DoneCallback on_done) {
+  auto send_result = [&caller, on_done = std::move(on_done)](const Refusal& refusal) mutable {
+    caller.submit([on_done = std::move(on_done), refusal]() mutable { on_done(refusal); });
+  };
+  tasks_.submit([this, send_result = std::move(send_result)]() mutable {
+    next_callbacks_.push_back(std::move(send_result));
+    if (pending_query_count_ == 0) start_queries();
+  });
 }
 
 // The reply to any query follows the effects of all earlier entries on the same link. A conversion

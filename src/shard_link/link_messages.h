@@ -83,14 +83,18 @@ struct Subscribe {
   v1::Channel channel;
   // Asks for the channel's redactions from this log time on.
   std::optional<ClusterTime> resume_time;
+  // The gateway's connections that have joined the channel, within an eighth.
+  uint32_t reader_count = 1;
 };
 
-struct Unsubscribe {
+// Replaces Subscribe::reader_count. Zero ends the subscription.
+struct SetReaderCount {
   v1::Channel channel;
+  uint32_t reader_count = 0;
 };
 
 using GatewayMessage =
-    std::variant<Propose, QueryCall, Attach, Detach, ReleaseClaim, Subscribe, Unsubscribe>;
+    std::variant<Propose, QueryCall, Attach, Detach, ReleaseClaim, Subscribe, SetReaderCount>;
 
 // Precedes the effects of its entry. A clock is continuous where it is replaced, so the old clock
 // at the new time is never too high.
@@ -123,6 +127,7 @@ struct Attached {
   Progress progress;
   std::vector<PlayerState> players;
   std::vector<Fence> fences;
+  // The rest is only for the main loop of a node.
   Population population;
   EventsByName events;
   LatestStart latest_start;
@@ -153,13 +158,19 @@ struct Subscribed {
   uint64_t newest_sequence = 0;
 };
 
+struct ChannelMessage {
+  v1::ChatMessage message;
+  // The channel has over ShardServerOptions::broadcast_reader_count readers.
+  bool is_broadcast = false;
+};
+
 struct PopulationChange {
   // The new counts of the subspaces that changed; zero for those that are now empty.
   Population counts;
 };
 
 using LeaderMessage = std::variant<Progress, UpdateApplied, CallReply, LoginGranted, PlayerState,
-                                   Fence, v1::ChatMessage, Subscribed, PopulationChange,
+                                   Fence, ChannelMessage, Subscribed, PopulationChange,
                                    EventsByName, Attached, Detach, LatestStart>;
 
 }  // namespace subspace::link

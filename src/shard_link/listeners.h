@@ -48,7 +48,7 @@ class ChannelListener {
   // At the subscription and after each failover. on_chat_message() continues without gaps after
   // `newest_sequence`; earlier messages are read with ShardClient::read_chat().
   virtual void on_subscribed(uint64_t newest_sequence) = 0;
-  virtual void on_chat_message(const v1::ChatMessage& message) = 0;
+  virtual void on_chat_message(const v1::ChatMessage& message, bool is_broadcast) = 0;
   // `message` has channel, sequence and is_redacted. It may be repeated after a failover.
   virtual void on_chat_redaction(const v1::ChatMessage& message) = 0;
 };
@@ -65,6 +65,8 @@ class DirectoryListener {
   virtual void on_events_changed(const EventsByName& events) = 0;
   // The latest subspace in which a new account may start.
   virtual void on_latest_start_changed(SubspaceId /*subspace*/) {}
+  // Until `expiry_time`, the reports of every shard are under a second old.
+  virtual void on_expiry_time_changed(MonotonicTime /*expiry_time*/) {}
 };
 
 }  // namespace subspace

@@ -51,7 +51,7 @@ void PlayerLink::submit_default_login() {
     submit_bounded_login(login_.directory_barrier->get_directory().find_initial_subspace());
   };
   login_.directory_barrier->await_directory(
-      tasks_.emplace(connection_.get_loop()).guard(on_passed));
+      connection_.get_loop(), tasks_.emplace(connection_.get_loop()).guard(on_passed));
 }
 
 void PlayerLink::handle_login_refusal(const v1::Error& error) {

@@ -1,11 +1,14 @@
 #include "shard_link/shard_client.h"
 
+#include "common/check.h"
 #include "shard_link/shard_connection.h"
 
 namespace subspace {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
+// A leader reports its populations every 250 ms, so they are then at most a second old.
+constexpr Duration kMaxDirectorySilence = 750ms;
 
 }  // namespace
 
@@ -44,11 +47,16 @@ void ShardClient::subscribe(const v1::Channel& channel, ChannelListener& listene
   get_connection(get_slot(channel)).subscribe(channel, listener);
 }
 
+void ShardClient::set_reader_count(const v1::Channel& channel, uint32_t reader_count) {
+  get_connection(get_slot(channel)).set_reader_count(channel, reader_count);
+}
+
 void ShardClient::unsubscribe(const v1::Channel& channel) {
   get_connection(get_slot(channel)).unsubscribe(channel);
 }
 
 void ShardClient::set_directory_listener(DirectoryListener* listener) {
+  SUBSPACE_CHECK(context_->network.get_local_endpoint().loop == kMainLoop);
   context_->directory_listener = listener;
 }
 
@@ -130,7 +138,7 @@ ClusterTime ShardClient::get_log_time(ShardId shard) const {
 }
 
 Duration ShardClient::get_time_since_progress(ShardId shard) const {
-  return get_connection(shard).get_time_since_progress();
+  return context_->loop.get_time() - get_connection(shard).get_progress_time();
 }
 
 size_t ShardClient::count_unanswered_bytes() const {
@@ -145,16 +153,25 @@ bool ShardClient::is_changing_leader(ShardId shard) const {
   return get_connection(shard).is_changing_leader();
 }
 
-bool ShardClient::is_directory_current() const {
-  return std::ranges::all_of(connections_, [](const auto& connection) {
-    return connection->is_attached() && connection->get_time_since_progress() <= 750ms;
-  });
+void ShardClient::report_directory_expiry() const {
+  if (context_->directory_listener == nullptr) return;
+  MonotonicTime expiry_time = MonotonicTime::max();
+  for (const auto& connection : connections_) {
+    expiry_time =
+        connection->is_attached()
+            ? std::min(expiry_time, connection->get_progress_time() + kMaxDirectorySilence)
+            : MonotonicTime::min();
+  }
+  context_->directory_listener->on_expiry_time_changed(expiry_time);
 }
 
 bool ShardClient::on_message(Endpoint sender, std::string_view message) {
   link::FrameReader frame(message);
   if (frame.has_failed() || frame.get_header().shard.value >= connections_.size()) return false;
-  get_connection(frame.get_header().shard).handle_frame(sender.node, frame);
+  ShardConnection& connection = get_connection(frame.get_header().shard);
+  const bool was_attached = connection.is_attached();
+  connection.handle_frame(sender.node, frame);
+  if (connection.is_attached() != was_attached) report_directory_expiry();
   return !frame.has_failed();
 }
 
@@ -168,6 +185,7 @@ void ShardClient::on_link_down(NodeId peer) {
 
 void ShardClient::tick_connections() {
   for (const auto& connection : connections_) connection->tick();
+  report_directory_expiry();
 }
 
 ShardConnection& ShardClient::get_connection(ShardId shard) const {

@@ -17,8 +17,8 @@ namespace subspace {
 
 struct ShardClientContext;
 
-// A node's end of the shard links. It attaches to the leader of every shard, and after a failure
-// attaches again and resends what is unanswered, in order. One per node, used on the event loop; it
+// A loop's end of the shard links. It attaches to the leader of every shard, and after a failure
+// attaches again and resends what is unanswered, in order. One per loop; it
 // registers Service::kShardClient. The arguments of the constructor outlive it. Callbacks that are
 // pending when it is destroyed never run.
 class ShardClient : private PeerHandler {
@@ -38,9 +38,12 @@ class ShardClient : private PeerHandler {
 
   // At most one subscription per channel. Checks no permission.
   void subscribe(const v1::Channel& channel, ChannelListener& listener);
+  // How many connections share the subscription to `channel`; at first 1.
+  void set_reader_count(const v1::Channel& channel, uint32_t reader_count);
   void unsubscribe(const v1::Channel& channel);
 
-  // Set it before the loop runs again after construction. Null unregisters it.
+  // Only on a node's main loop: leaders report to no other. Set it before the loop runs again after
+  // construction.
   void set_directory_listener(DirectoryListener* listener);
 
   // Queries reflect everything acknowledged before the call, and check no permission. They are
@@ -81,8 +84,6 @@ class ShardClient : private PeerHandler {
   bool is_attached(ShardId shard) const;
   // True for a moment after a reachable leader has been replaced or has detached this gateway.
   bool is_changing_leader(ShardId shard) const;
-  // True if every shard has reported its subspace populations within the last second.
-  bool is_directory_current() const;
   // Of all commands and queries, including those of players who have left.
   size_t count_unanswered_bytes() const;
 
@@ -92,6 +93,7 @@ class ShardClient : private PeerHandler {
   void on_link_down(NodeId peer) override;
 
   void tick_connections();
+  void report_directory_expiry() const;
   ShardConnection& get_connection(ShardId shard) const;
   ShardConnection& get_connection(Slot slot) const;
 

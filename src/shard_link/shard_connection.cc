@@ -99,8 +99,13 @@ void ShardConnection::subscribe(const v1::Channel& channel, ChannelListener& lis
   send_if_attached(link::Subscribe{channel});
 }
 
+void ShardConnection::set_reader_count(const v1::Channel& channel, uint32_t reader_count) {
+  if (subscriptions_.update_reader_count(channel, reader_count))
+    send_if_attached(link::SetReaderCount{channel, reader_count});
+}
+
 void ShardConnection::unsubscribe(const v1::Channel& channel) {
-  send_if_attached(link::Unsubscribe{channel});
+  send_if_attached(link::SetReaderCount{channel, 0});
   subscriptions_.remove_subscription(channel);
 }
 
@@ -183,7 +188,7 @@ void ShardConnection::handle_message(link::LeaderMessage& message) {
       },
       [&](link::PlayerState& state) { players_.update_player(state); },
       [&](link::Fence& fence) { players_.fence_player(fence); },
-      [&](v1::ChatMessage& chat) { subscriptions_.deliver_message(chat); },
+      [&](link::ChannelMessage& chat) { subscriptions_.deliver_message(chat); },
       [&](link::Subscribed& subscribed) { subscriptions_.confirm_subscription(subscribed); },
       [&](link::PopulationChange& change) { apply_population_change(change); },
       [&](EventsByName& events) { report_events(events); },

@@ -42,7 +42,7 @@ class ShardConnection {
   size_t get_unanswered_bytes() const { return calls_.get_encoded_bytes(); }
   bool is_attached() const { return is_attached_; }
   bool is_changing_leader() const { return context_.loop.get_time() < transfer_deadline_; }
-  Duration get_time_since_progress() const { return context_.loop.get_time() - progress_time_; }
+  MonotonicTime get_progress_time() const { return progress_time_; }
 
   // Fills in the submit time of `call`.
   CallId submit_command(const Command& command, ShardCall call);
@@ -53,6 +53,7 @@ class ShardConnection {
   bool send_if_attached(const link::GatewayMessage& message);
 
   void subscribe(const v1::Channel& channel, ChannelListener& listener);
+  void set_reader_count(const v1::Channel& channel, uint32_t reader_count);
   void unsubscribe(const v1::Channel& channel);
 
   void handle_frame(NodeId sender, link::FrameReader& frame);

@@ -21,7 +21,7 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
       replica_(replica),
       progress_(progress),
       proposals_(replica, context.queued_proposal_bytes, context.options.max_proposal_queue_bytes),
-      attachments_(context.network, shard, progress),
+      attachments_(context.network, shard, progress, context.options.broadcast_reader_count),
       login_monitor_(shard, attachments_, proposals_),
       real_time_publisher_(context, shard, proposals_),
       queries_(context, shard, replica, attachments_, [this] { schedule_flush(); }),
@@ -76,33 +76,34 @@ void ShardLeader::attach_gateway(Endpoint sender, const link::Header& header,
 bool ShardLeader::handle_message(Attachment& attachment, const link::GatewayMessage& message) {
   const uint64_t gateway_id = attachment.writer.get_header().gateway_id;
   bool is_well_formed = true;
-  const Overloaded handlers{[&](const link::Propose& propose) {
-                              // In the log, an undecodable command would stop every replica.
-                              is_well_formed = is_decodable_command(propose.encoded_command);
-                              if (!is_well_formed || attachment.has_dropped_command) return;
-                              if (proposals_.propose_command(propose.encoded_command)) return;
-                              SUBSPACE_COUNT_PATH("proposal_queue_full");
-                              attachment.has_dropped_command = true;
-                            },
-                            [&](const link::QueryCall& call) {
-                              link::Query query;
-                              is_well_formed = decode_record(call.encoded_query, query);
-                              if (is_well_formed)
-                                queries_.start_query({gateway_id, call.call_number},
-                                                     std::move(query));
-                            },
-                            [&](const link::ReleaseClaim& release) {
-                              attachments_.release_claim(attachment, release.login_id);
-                            },
-                            [&](const link::Subscribe& request) {
-                              attachments_.subscribe(attachment, request);
-                              schedule_flush();
-                            },
-                            [&](const link::Unsubscribe& request) {
-                              attachment.channel_keys.erase(make_channel_key(request.channel));
-                            },
-                            [&](const link::Detach&) { attachments_.detach_gateway(gateway_id); },
-                            [&](const link::Attach&) { is_well_formed = false; }};
+  const Overloaded handlers{
+      [&](const link::Propose& propose) {
+        // In the log, an undecodable command would stop every replica.
+        is_well_formed = is_decodable_command(propose.encoded_command);
+        if (!is_well_formed || attachment.has_dropped_command) return;
+        if (proposals_.propose_command(propose.encoded_command)) return;
+        SUBSPACE_COUNT_PATH("proposal_queue_full");
+        attachment.has_dropped_command = true;
+      },
+      [&](const link::QueryCall& call) {
+        link::Query query;
+        is_well_formed = decode_record(call.encoded_query, query);
+        if (is_well_formed) queries_.start_query({gateway_id, call.call_number}, std::move(query));
+      },
+      [&](const link::ReleaseClaim& release) {
+        attachments_.release_claim(attachment, release.login_id);
+      },
+      [&](const link::Subscribe& request) {
+        attachments_.subscribe(attachment, request);
+        propose_channel_limit(request.channel);
+        schedule_flush();
+      },
+      [&](const link::SetReaderCount& request) {
+        attachment.readers.set_count(make_channel_key(request.channel), request.reader_count);
+        propose_channel_limit(request.channel);
+      },
+      [&](const link::Detach&) { attachments_.detach_gateway(gateway_id); },
+      [&](const link::Attach&) { is_well_formed = false; }};
   std::visit(handlers, message);
   return is_well_formed;
 }
@@ -141,6 +142,20 @@ void ShardLeader::propose_newer_settings() {
   if (context_.settings_version <= shard_.get_settings_version()) return;
   proposals_.propose_command(
       encode_command({}, SetSettingsCommand{context_.settings_version, context_.settings}));
+}
+
+void ShardLeader::propose_channel_limit(const v1::Channel& channel) {
+  const uint32_t limit =
+      attachments_.is_broadcast(channel) ? context_.options.max_broadcasts_per_second : 0;
+  const std::string key = make_channel_key(channel);
+  const auto proposed = proposed_channel_limits_.find(key);
+  const uint32_t latest_limit =
+      proposed != proposed_channel_limits_.end()
+          ? proposed->second
+          : shard_.get_chat().get_channel(channel).max_messages_per_second;
+  if (limit != latest_limit &&
+      proposals_.propose_command(encode_command({}, LimitChannelCommand{channel, limit})))
+    proposed_channel_limits_[key] = limit;
 }
 
 void ShardLeader::scan_logins() {

@@ -42,6 +42,8 @@ class ShardLeader {
   void attach_gateway(Endpoint sender, const link::Header& header, const link::Attach& request);
   bool handle_message(Attachment& attachment, const link::GatewayMessage& message);
   void propose_newer_settings();
+  // Reader counts are soft state, so the limit that follows from them goes through the log.
+  void propose_channel_limit(const v1::Channel& channel);
   void scan_logins();
 
   const ShardServerContext& context_;
@@ -60,6 +62,8 @@ class ShardLeader {
   // Null without an object store.
   std::unique_ptr<ShardTiering> tiering_;
   ShardLoad load_;
+  // By channel key. The latest may not have been applied yet.
+  HashMap<std::string, uint32_t> proposed_channel_limits_;
   bool is_flush_scheduled_ = false;
   TaskScope tasks_;
 };

@@ -34,6 +34,12 @@ struct ShardServerOptions {
   // For all shards together: commands that wait while the log accepts none.
   size_t max_proposal_queue_bytes = size_t{48} << 20;
 
+  // A channel with more readers is a broadcast channel: its messages wait longer for a frame, and
+  // its players together may send max_broadcasts_per_second, where zero means no limit. The counts
+  // err by up to an eighth, so a channel of 5,000 never is one.
+  size_t broadcast_reader_count = 6'000;
+  uint32_t max_broadcasts_per_second = 5;
+
   // The cleanup floor follows the earliest account by this much real time, which is how long an
   // operator has to import earlier accounts into a new universe.
   Duration floor_delay = 10min;

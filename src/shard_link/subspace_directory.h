@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <mutex>
 #include <optional>
+#include <queue>
 #include <string>
 #include <utility>
 
@@ -13,7 +16,8 @@
 namespace subspace {
 
 // A node's copy of the valid sync targets: subspaces with online members, those that had one within
-// `retention`, and events. It is soft state, summed from the shard links.
+// `retention`, and events. It is soft state, summed from the main loop's shard links. Any loop may
+// call the const methods.
 class SubspaceDirectory final : public DirectoryListener {
  public:
   SubspaceDirectory(EventLoop& loop, Duration retention);
@@ -23,9 +27,12 @@ class SubspaceDirectory final : public DirectoryListener {
   void on_population_changed(SubspaceId subspace, int64_t change) override;
   void on_subspace_left(SubspaceId subspace, Duration age) override;
   void on_events_changed(const EventsByName& events) override;
-  void on_latest_start_changed(SubspaceId subspace) override { latest_start_ = subspace; }
+  void on_latest_start_changed(SubspaceId subspace) override;
+  void on_expiry_time_changed(MonotonicTime expiry_time) override { expiry_time_ = expiry_time; }
 
-  bool contains(SubspaceId subspace) const { return entries_.contains(subspace); }
+  // True if every shard has reported its populations within the second before `now`.
+  bool is_current(MonotonicTime now) const { return now <= expiry_time_.load(); }
+  bool contains(SubspaceId subspace) const;
   std::optional<SubspaceId> find_event(const std::string& name) const;
   std::optional<SubspaceId> find_latest() const;
   std::optional<SubspaceId> find_at_or_after(SubspaceId subspace) const;
@@ -36,9 +43,7 @@ class SubspaceDirectory final : public DirectoryListener {
   v1::SubspacePage list_subspaces(const v1::ListSubspaces& request, uint32_t max_page_size,
                                   ClusterTime now) const;
 
-  size_t get_populated_count() const { return by_population_.size(); }
-  // Players who are warping are in no subspace, and are not counted.
-  int64_t get_total_population() const { return total_population_; }
+  size_t get_populated_count() const { return populated_count_; }
 
  private:
   struct Entry {
@@ -48,18 +53,26 @@ class SubspaceDirectory final : public DirectoryListener {
     const EventsByName::value_type* event = nullptr;
   };
 
+  using Expiry = std::pair<MonotonicTime, SubspaceId>;
+
   void schedule_expiry(SubspaceId subspace, Entry& entry, Duration delay);
   void remove_expired_entries();
 
   EventLoop& loop_;
   Duration retention_;
+  std::atomic<MonotonicTime> expiry_time_ = MonotonicTime::min();
+  std::atomic<size_t> populated_count_ = 0;
+  // An element is obsolete if its entry has a later expiry_time.
+  std::priority_queue<Expiry, std::vector<Expiry>, std::greater<>> expiry_queue_;
+
+  // Guards the members up to latest_start_.
+  mutable std::mutex mutex_;
   absl::btree_map<SubspaceId, Entry> entries_;
+  // Omits subspaces of one player, which are most entries and nearly all changes.
   absl::btree_set<std::pair<int64_t, SubspaceId>> by_population_;
-  int64_t total_population_ = 0;
   EventsByName events_;
   std::optional<SubspaceId> pinned_reference_;
   std::optional<SubspaceId> latest_start_;
-  absl::btree_set<std::pair<MonotonicTime, SubspaceId>> expiry_queue_;
   Timer expiry_timer_;
 };
 

@@ -14,12 +14,8 @@ constexpr size_t kPrefetchedSubscriberBytes = 48;
 }  // namespace
 
 ChatFeed::ChatFeed(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
-                   v1::Channel channel, BroadcastPredicate& is_broadcast)
-    : loop_(loop),
-      scheduler_(scheduler),
-      shards_(shards),
-      channel_(std::move(channel)),
-      is_broadcast_(is_broadcast) {
+                   v1::Channel channel)
+    : loop_(loop), scheduler_(scheduler), shards_(shards), channel_(std::move(channel)) {
   shards_.subscribe(channel_, *this);
 }
 
@@ -39,7 +35,8 @@ void ChatFeed::on_subscribed(uint64_t newest_sequence) {
   notify_subscribers();
 }
 
-void ChatFeed::on_chat_message(const v1::ChatMessage& message) {
+void ChatFeed::on_chat_message(const v1::ChatMessage& message, bool is_broadcast) {
+  is_broadcast_ = is_broadcast;
   if (message.sequence() <= newest_sequence_) return;
   if (message.sequence() != newest_sequence_ + 1) recent_messages_.clear();
   newest_sequence_ = message.sequence();
@@ -76,12 +73,10 @@ void ChatFeed::notify_subscribers() {
   }
 }
 
-ChatHub::ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
-                 ChatFeed::BroadcastPredicate is_broadcast)
+ChatHub::ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards)
     : loop_(loop),
       scheduler_(scheduler),
       shards_(shards),
-      is_broadcast_(std::move(is_broadcast)),
       expiry_timer_(
           loop,
           [this] {
@@ -99,12 +94,12 @@ size_t ChatHub::count_held_messages() const {
 }
 
 ChatFeed& ChatHub::add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber) {
-  ChatFeed& feed = feeds_
-                       .try_emplace(make_channel_key(channel), loop_, scheduler_, shards_, channel,
-                                    is_broadcast_)
-                       .first->second;
+  ChatFeed& feed =
+      feeds_.try_emplace(make_channel_key(channel), loop_, scheduler_, shards_, channel)
+          .first->second;
   subscriber.index_ = feed.subscribers_.size();
   feed.subscribers_.push_back(&subscriber);
+  shards_.set_reader_count(channel, feed.subscribers_.size());
   return feed;
 }
 
@@ -112,7 +107,11 @@ void ChatHub::remove_subscriber(ChatFeed& feed, ChatSubscriber& subscriber) {
   feed.subscribers_.back()->index_ = subscriber.index_;
   feed.subscribers_[subscriber.index_] = feed.subscribers_.back();
   feed.subscribers_.pop_back();
-  if (feed.subscribers_.empty()) feeds_.erase(make_channel_key(feed.get_channel()));
+  if (feed.subscribers_.empty()) {
+    feeds_.erase(make_channel_key(feed.get_channel()));
+  } else {
+    shards_.set_reader_count(feed.get_channel(), feed.subscribers_.size());
+  }
 }
 
 }  // namespace subspace

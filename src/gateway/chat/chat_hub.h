@@ -32,10 +32,8 @@ class ChatSubscriber {
 // subscribers pull them at their own pace, and read the shard if they fall further behind.
 class ChatFeed final : private ChannelListener {
  public:
-  using BroadcastPredicate = Callback<bool(size_t reader_count)>;
-
   ChatFeed(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
-           v1::Channel channel, BroadcastPredicate& is_broadcast);
+           v1::Channel channel);
   ~ChatFeed() override;
 
   const v1::Channel& get_channel() const { return channel_; }
@@ -46,7 +44,8 @@ class ChatFeed final : private ChannelListener {
   ClusterTime get_log_time(uint64_t sequence) const {
     return recent_messages_[recent_messages_.size() - 1 - (newest_sequence_ - sequence)].log_time;
   }
-  bool is_broadcast() const { return is_broadcast_(subscribers_.size()); }
+  // As of the latest message.
+  bool is_broadcast() const { return is_broadcast_; }
 
  private:
   friend class ChatHub;
@@ -58,7 +57,7 @@ class ChatFeed final : private ChannelListener {
   };
 
   void on_subscribed(uint64_t newest_sequence) override;
-  void on_chat_message(const v1::ChatMessage& message) override;
+  void on_chat_message(const v1::ChatMessage& message, bool is_broadcast) override;
   void on_chat_redaction(const v1::ChatMessage& message) override;
   void notify_subscribers();
   void drop_old_messages(MonotonicTime now);
@@ -67,7 +66,7 @@ class ChatFeed final : private ChannelListener {
   const FrameScheduler& scheduler_;
   ShardClient& shards_;
   const v1::Channel channel_;
-  BroadcastPredicate& is_broadcast_;
+  bool is_broadcast_ = false;
   uint64_t newest_sequence_ = 0;
   // Consecutive, and ending at newest_sequence_.
   std::deque<RecentMessage> recent_messages_;
@@ -77,8 +76,7 @@ class ChatFeed final : private ChannelListener {
 // The feeds of the channels that this node's connections have joined.
 class ChatHub {
  public:
-  ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
-          ChatFeed::BroadcastPredicate is_broadcast);
+  ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards);
 
   size_t count_held_messages() const;
 
@@ -90,7 +88,6 @@ class ChatHub {
   EventLoop& loop_;
   const FrameScheduler& scheduler_;
   ShardClient& shards_;
-  ChatFeed::BroadcastPredicate is_broadcast_;
   std::map<std::string, ChatFeed> feeds_;
   Timer expiry_timer_;
 };

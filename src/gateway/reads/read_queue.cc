@@ -211,12 +211,12 @@ void ReadQueue::start_search(const v1::Request& request, ReplyCallback on_reply)
 }
 
 v1::Reply ReadQueue::list_subspaces(const v1::ListSubspaces& request) const {
-  if (!context_.shards.is_directory_current()) {
+  if (!context_.directory.subspaces.is_current(context_.loop.get_time())) {
     return make_error_reply(make_error(
         v1::UNAVAILABLE, "a shard is unreachable, so the subspace directory is over 1 s old"));
   }
   v1::Reply reply;
-  *reply.mutable_subspaces() = context_.directory.list_subspaces(
+  *reply.mutable_subspaces() = context_.directory.subspaces.list_subspaces(
       request, context_.settings.max_page_size(), link_.get_log_time());
   return reply;
 }

@@ -42,7 +42,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
                                    .initial_subspace = std::nullopt,
                                    .requires_reconnection = requires_reconnection,
                                    .start_beside = identity.start_beside,
-                                   .directory_barrier = &context.directory_barrier},
+                                   .directory_barrier = &context.directory.population_barrier},
                                   *this)),
       login_time_(context.loop.get_time()),
       budgets_(context, *link_),

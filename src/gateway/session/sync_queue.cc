@@ -55,10 +55,11 @@ void SyncQueue::start_sync() {
   const v1::Sync& sync = get_sync();
   // The directory does not select these targets.
   if (sync.has_player_id() || sync.has_subspace_id()) return resolve_target();
-  DirectoryBarrier& barrier =
-      sync.has_subspace_name() ? context_.event_barrier : context_.directory_barrier;
-  barrier.await_directory(preparation_->guard(
-      [this](const Refusal& refusal) { refusal ? refuse_sync(*refusal) : resolve_target(); }));
+  DirectoryBarrier& barrier = sync.has_subspace_name() ? context_.directory.event_barrier
+                                                       : context_.directory.population_barrier;
+  barrier.await_directory(context_.loop, preparation_->guard([this](const Refusal& refusal) {
+    refusal ? refuse_sync(*refusal) : resolve_target();
+  }));
 }
 
 void SyncQueue::resolve_target() {
@@ -67,7 +68,7 @@ void SyncQueue::resolve_target() {
         PlayerId(get_sync().player_id()),
         preparation_->guard([this](const v1::Reply& reply) { accept_target_clock(reply); }));
   }
-  if (context_.shards.is_directory_current()) {
+  if (context_.directory.subspaces.is_current(context_.loop.get_time())) {
     if (const std::optional<SubspaceId> subspace = find_target_subspace()) {
       return assemble_landing(Clock::make_running(*subspace, link_.get_log_time()));
     }
@@ -81,7 +82,7 @@ void SyncQueue::resolve_target() {
 
 // The player's own subspace is a valid target even before the directory lists it.
 std::optional<SubspaceId> SyncQueue::find_target_subspace() const {
-  const SubspaceDirectory& directory = context_.directory;
+  const SubspaceDirectory& directory = context_.directory.subspaces;
   const ClusterTime now = link_.get_log_time();
   std::optional<SubspaceId> own;
   if (!link_.get_clock().is_warping(now)) own = link_.get_clock().get_final_subspace(now);

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxRecentRedactionCount = 256;
 // In messages of one channel.
 constexpr uint64_t kSlowModeSweepInterval = 256;
+// A limited channel takes this much of its rate at once.
+constexpr Milliseconds kBroadcastBurst = 5s;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ void ChatService::accept_request(const ChatRequest& message) {
   Refusal refusal = check_recipient(message.request.channel(), sender);
   if (!refusal) refusal = check_slow_mode(get_channel(message.request.channel()), sender);
   if (!refusal) refusal = admit_public_channel(message.request.channel());
+  if (!refusal) refusal = admit_broadcast(message.request.channel());
   v1::Reply reply;
   if (refusal) {
     reply = make_error_reply(*std::move(refusal));
@@ -64,6 +67,23 @@ Refusal ChatService::check_slow_mode(const ChannelState& channel, PlayerId sende
   if (interval >= Milliseconds(channel.slow_mode_ms)) return std::nullopt;
   return make_error(v1::RATE_LIMITED, "{} ms since the previous message is below slow_mode_ms {}",
                     interval.count(), channel.slow_mode_ms);
+}
+
+Refusal ChatService::admit_broadcast(const v1::Channel& channel) {
+  const ChannelState& state = get_channel(channel);
+  if (state.max_messages_per_second == 0) return std::nullopt;
+  const ClusterTime refill_time =
+      std::max(state.refill_time, context_.now) + Milliseconds(1s) / state.max_messages_per_second;
+  const Milliseconds excess = refill_time - context_.now - kBroadcastBurst;
+  if (excess <= 0ms) {
+    channels_.get_mutable(make_channel_key(channel)).refill_time = refill_time;
+    return std::nullopt;
+  }
+  v1::Error error = make_error(v1::RATE_LIMITED,
+                               "the channel's messages exceed chat.max_broadcasts_per_second {}",
+                               state.max_messages_per_second);
+  error.set_retry_after_ms(excess.count());
+  return error;
 }
 
 Refusal ChatService::admit_public_channel(const v1::Channel& channel) {
@@ -104,6 +124,11 @@ uint64_t ChatService::append_message(const v1::SendChat& request, PlayerId sende
 
 void ChatService::configure_channel(const v1::ConfigureChannel& request) {
   channels_.get_mutable(make_channel_key(request.channel())).slow_mode_ms = request.slow_mode_ms();
+}
+
+void ChatService::limit_channel(const v1::Channel& channel, uint32_t max_messages_per_second) {
+  channels_.get_mutable(make_channel_key(channel)).max_messages_per_second =
+      max_messages_per_second;
 }
 
 Refusal ChatService::append_announcement(const v1::Announce& request, v1::ChatResult& result) {

@@ -18,6 +18,11 @@ struct ChannelState {
   std::map<PlayerId, ClusterTime> last_send_times;
   // The newest few, for gateways that were not attached at the time.
   std::vector<RedactionNotice> recent_redactions;
+  FieldsSince<4> since_version_4;
+  // For all players together. Zero means no limit.
+  uint32_t max_messages_per_second = 0;
+  // When the whole burst of that limit is available again.
+  ClusterTime refill_time;
 };
 
 struct SenderRedaction {
@@ -33,6 +38,7 @@ class ChatService {
 
   void accept_request(const ChatRequest& message);
   void configure_channel(const v1::ConfigureChannel& request);
+  void limit_channel(const v1::Channel& channel, uint32_t max_messages_per_second);
   Refusal append_announcement(const v1::Announce& request, v1::ChatResult& result);
   Refusal redact_message(const v1::RedactChat& request);
   // Redacts what `player` has sent to this shard's channels, and their inbox if it is here.
@@ -64,6 +70,8 @@ class ChatService {
 
   Refusal check_recipient(const v1::Channel& channel, PlayerId sender) const;
   Refusal check_slow_mode(const ChannelState& channel, PlayerId sender) const;
+  // Charges one message to the limit of `channel`, if it has one.
+  Refusal admit_broadcast(const v1::Channel& channel);
   // Counts `channel` if this message creates it.
   Refusal admit_public_channel(const v1::Channel& channel);
   uint64_t append_message(const v1::SendChat& request, PlayerId sender);

@@ -156,12 +156,20 @@ struct SetSettingsCommand {
   v1::Settings settings;
 };
 
+// From the leader, which knows how many readers the channel has.
+struct LimitChannelCommand {
+  v1::Channel channel;
+  // Zero lifts the limit.
+  uint32_t max_messages_per_second = 0;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
 using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
                  SampleFloorCommand, SetMedianCommand, HostReadingCommand, SegmentChange,
-                 DictionaryCommand, RealTimeCommand, BudgetCommand, SetSettingsCommand>;
+                 DictionaryCommand, RealTimeCommand, BudgetCommand, SetSettingsCommand,
+                 LimitChannelCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "shard/records/command.h"
 #include "shard_link/link_frame.h"
@@ -43,8 +43,8 @@ struct RecordingPlayer : PlayerListener {
 
 struct RecordingChannel : ChannelListener {
   void on_subscribed(uint64_t newest_sequence) override { record("subscribed", newest_sequence); }
-  void on_chat_message(const v1::ChatMessage& message) override {
-    record("message", message.sequence());
+  void on_chat_message(const v1::ChatMessage& message, bool is_broadcast) override {
+    record(is_broadcast ? "broadcast" : "message", message.sequence());
   }
   void on_chat_redaction(const v1::ChatMessage& message) override {
     record("redaction", message.sequence());
@@ -301,6 +301,44 @@ TEST_F(ShardLinkTest, SubscriptionReportsGapAndMissedRedactions) {
   EXPECT_EQ(listener.calls.back(), "redaction 2");
 }
 
+TEST_F(ShardLinkTest, ChannelIsABroadcastWithARateLimitWhileAllGatewaysTogetherHaveManyReaders) {
+  const auto channel = parse_text<v1::Channel>("name: 'lobby'");
+  const auto message = parse_text("send_chat < channel < name: 'lobby' > text: 'hello' >");
+  const auto sender = log_in(1);
+  const auto count_accepted = [&](int message_count) {
+    simulation.run_for(1s);
+    sender->replies.clear();
+    for (int index = 0; index < message_count; ++index) sender->submit(message);
+    simulation.run_for(1s);
+    EXPECT_EQ(std::ssize(sender->replies), message_count);
+    return std::ranges::count_if(sender->replies, [](const auto& entry) {
+      const v1::Reply& reply = entry.second;
+      if (!reply.has_error()) return true;
+      EXPECT_EQ(reply.error().code(), v1::RATE_LIMITED);
+      EXPECT_THAT(reply.error().retry_after_ms(), testing::AllOf(testing::Gt(0), testing::Le(200)));
+      return false;
+    });
+  };
+  RecordingChannel listener;
+  RecordingChannel other_listener;
+  get_node(2).client.subscribe(channel, listener);
+  get_node(2).client.set_reader_count(channel, 4000);
+  EXPECT_EQ(count_accepted(40), 40);
+  EXPECT_EQ(listener.calls.back(), "message 40");
+
+  get_node(3).client.subscribe(channel, other_listener);
+  get_node(3).client.set_reader_count(channel, 4000);
+  EXPECT_EQ(count_accepted(40), 25);
+  EXPECT_EQ(listener.calls.back(), "broadcast 65");
+  // The next leader learns the counts anew, and the burst has been refilled for 2 s.
+  move_leader(get_shard(get_slot(channel), get_node(2).client.get_shard_count()), 3);
+  EXPECT_THAT(count_accepted(40), testing::AllOf(testing::Ge(10), testing::Lt(20)));
+
+  get_node(3).client.unsubscribe(channel);
+  EXPECT_EQ(count_accepted(40), 40);
+  EXPECT_THAT(listener.calls.back(), testing::StartsWith("message"));
+}
+
 TEST_F(ShardLinkTest, DirectoryCountsPlayersOutsideWarpsAcrossFailover) {
   RecordingDirectory directory;
   get_node(3).client.set_directory_listener(&directory);
@@ -334,7 +372,7 @@ TEST_F(ShardLinkTest, SubspacesLeftBeforeTheNextReportStaySyncTargetsForTheReten
   simulation.run_for(59s);
   EXPECT_TRUE(directory.contains(kHome));
   EXPECT_TRUE(directory.contains(SubspaceId(warp.clock().subspace_id())));
-  EXPECT_EQ(directory.get_total_population(), 0);
+  EXPECT_EQ(directory.get_populated_count(), 0);
   simulation.run_for(3s);
   EXPECT_EQ(directory.find_latest(), std::nullopt);
 }
