@@ -5,3 +5,5 @@
 1. What do a node of several loops and its links cost per player at 60,000 and at 240,000 players, and which costs grow faster than the players? One 32-core machine
    cannot hold 240,000 bots and their servers. Smallest clusters: 3 data machines and 4 gateway machines of 8 cores; 12 and 16.
 2. Does load leave a data machine whose link is 100 ms slower, and how long do writes and views wait after its power loss? Asked of the smaller cluster.
+3. 240,000 players ran. Do 600,000, with a storm of 12,000 and the power loss of a data machine, and what fails first? The same load per machine needs 30 data machines and 40
+   gateway machines. Every second gateway has `peer.relay_interval_ms = 0`, which gives that option's gain within one run.
