@@ -1,6 +1,7 @@
 #include "view/feeds/feed_plan.h"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <map>
 #include <set>
@@ -47,13 +48,16 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
 int get_feed_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                      NodeId node) {
   return 4 * int{router.is_lagging(shard, node)} +
-         2 * int{is_avoided_as_slow(router, preferences.local_node, node)} +
+         2 * int{is_avoided_as_slow(router, preferences.local_node, shard, node)} +
          int{node == preferences.avoided_nodes[shard.value]};
 }
 
-// The players of a slow gateway leave, and moving their feeds would add to its load.
-bool is_avoided_as_slow(const Router& router, NodeId gateway, NodeId node) {
-  return router.is_slow(node) && !router.is_slow(gateway);
+// The players of a slow gateway leave, and moving their feeds would add to its load. With two
+// slow replicas, the third would answer the scene queries of all gateways, and fall behind.
+bool is_avoided_as_slow(const Router& router, NodeId gateway, ShardId shard, NodeId node) {
+  const auto is_slow = std::bind_front(&Router::is_slow, &router);
+  return is_slow(node) && !is_slow(gateway) &&
+         std::ranges::count_if(router.get_serving_nodes(shard), is_slow) == 1;
 }
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,

@@ -34,8 +34,8 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
 std::vector<PlannedFeed> split_by_scene_loop(const PeerNetwork& network, size_t shard_count,
                                              std::span<const PlannedFeed> plan);
 
-// Whether `gateway` should read from other replicas than those of `node`.
-bool is_avoided_as_slow(const Router& router, NodeId gateway, NodeId node);
+// Whether `gateway` should read `shard` from another replica than that of `node`.
+bool is_avoided_as_slow(const Router& router, NodeId gateway, ShardId shard, NodeId node);
 // A shard is fed only by its replicas with the lowest penalty. That of a healthy replica is zero.
 int get_feed_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                      NodeId node);

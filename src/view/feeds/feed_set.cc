@@ -29,16 +29,15 @@ FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const Cl
       unassigned_shard_count_(shard_count),
       max_window_bytes_(max_window_bytes),
       low_watermark_(shard_count),
-      routes_changed_at_(loop.get_time()),
+      unconsolidated_since_(loop.get_time()),
       send_timer_(loop, [this] { send_requests(); }),
       check_timer_(loop, [this] { check_feeds(); }),
       assignment_timer_(loop, [this] { assign_shards(); }),
       reopen_timer_(
           loop, [this] { reopen_subscriptions(); }, SchedulingClass::kLanding),
       scope_(loop) {
-  router.add_listener(scope_.guard([this](ShardId) {
-    routes_changed_at_ = loop_.get_time();
-    is_consolidated_ = false;
+  router.add_listener(scope_.guard([this](ShardId shard) {
+    if (shard.value < shards_.size()) note_route_change(shard);
   }));
   check_timer_.start_periodic(lag::kFeedCheckInterval);
 }
@@ -142,7 +141,7 @@ void FeedSet::check_feeds() {
   if (!covers_all_shards()) {
     assign_shards();
   } else if (is_complete_) {
-    if (!is_consolidated_) consolidate_feeds();
+    if (unconsolidated_since_) consolidate_feeds();
     merge_feeds();
   }
   update_completeness();

@@ -142,6 +142,7 @@ class FeedSet {
     // When the shard last got a feed after having none. Its lag at that time is not that feed's.
     MonotonicTime assigned_at;
     MonotonicTime avoid_until;
+    MonotonicTime route_changed_at;
   };
 
   void check_feeds();
@@ -152,6 +153,7 @@ class FeedSet {
   void merge_feeds();
   bool is_return_to_local_machine_due();
   void consolidate_feeds();
+  void note_route_change(ShardId shard);
   // Releases `shard`, and avoids its node for a while.
   void abandon_shard(ShardId shard);
   void release_shard(ShardId shard);
@@ -188,8 +190,8 @@ class FeedSet {
   ClusterTime max_log_time_;
   Signal low_watermark_signal_;
   MonotonicTime next_lag_move_;
-  MonotonicTime routes_changed_at_;
-  bool is_consolidated_ = false;
+  // The next consolidation waits for its delay from this time. Empty if none is needed.
+  std::optional<MonotonicTime> unconsolidated_since_;
   // The shards that a remote node feeds although this machine could, and when their number changed.
   size_t returnable_shard_count_ = 0;
   MonotonicTime returnable_changed_at_;

@@ -144,16 +144,17 @@ void FeedSet::release_lagging_shards() {
 }
 
 void FeedSet::release_shards_of_slow_nodes() {
-  const auto is_slow = [this](NodeId node) {
-    return is_avoided_as_slow(router_, preferences_.local_node, node);
-  };
   for (size_t index = 0; index < shards_.size(); ++index) {
     const ShardId shard(index);
     const Feed* feed = shards_[index].feed;
+    const auto is_slow = [&](NodeId node) {
+      return is_avoided_as_slow(router_, preferences_.local_node, shard, node);
+    };
     const auto is_better = [&](NodeId node) {
       return !is_slow(node) && !router_.is_lagging(shard, node);
     };
-    if (feed == nullptr || !is_slow(feed->node) ||
+    // A feed that has not finished its last move would start those queries again.
+    if (feed == nullptr || !is_slow(feed->node) || observer_.is_reloading(feed->id) ||
         std::ranges::none_of(router_.get_serving_nodes(shard), is_better)) {
       continue;
     }
@@ -223,24 +224,46 @@ void FeedSet::consolidate_feeds() {
   // The jitter keeps gateways from reloading at the same moment.
   const Duration jitter(preferences_.seed % kConsolidationDelay.count());
   const Duration delay = is_cheap ? kCheapConsolidationDelay : kConsolidationDelay + jitter;
-  if (loop_.get_time() - routes_changed_at_ < delay && !is_return_to_local_machine_due()) return;
+  const MonotonicTime now = loop_.get_time();
+  const bool is_return_due = is_return_to_local_machine_due();
+  if (now - *unconsolidated_since_ < delay && !is_return_due) return;
   returnable_shard_count_ = 0;
 
-  std::vector<ShardId> all_shards;
-  for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);
-  // The plan omits lagging and avoided replicas, and no listener is told when they recover.
-  routes_changed_at_ = loop_.get_time();
-  is_consolidated_ = std::ranges::none_of(all_shards, [this](ShardId shard) {
-    return count_lagging_replicas(router_, shard) > 0 ||
-           preferences_.avoided_nodes[shard.value] != NodeId();
-  });
-  std::vector<PlannedFeed> plan = make_plan(all_shards);
-
-  for (auto next = feeds_.begin(); next != feeds_.end();) {
-    const Feed& feed = (next++)->second;
-    if (std::erase(plan, PlannedFeed{feed.node, feed.shards, feed.loop}) == 0) release_feed(feed);
+  // In a large cluster some route is always changing, so each feed waits only for its own shards.
+  unconsolidated_since_.reset();
+  const auto repeat_from = [this](MonotonicTime time) {
+    unconsolidated_since_ = std::min(unconsolidated_since_.value_or(time), time);
+  };
+  std::vector<const Feed*> stable_feeds;
+  std::vector<ShardId> stable_shards;
+  for (const auto& [id, feed] : feeds_) {
+    MonotonicTime changed_at = MonotonicTime::min();
+    for (const ShardId shard : feed.shards) {
+      changed_at = std::max(changed_at, shards_[shard.value].route_changed_at);
+      // The plan omits lagging and avoided replicas, and no listener is told when they recover.
+      if (count_lagging_replicas(router_, shard) > 0 ||
+          preferences_.avoided_nodes[shard.value] != NodeId())
+        repeat_from(now);
+    }
+    if (changed_at > now - delay && !is_return_due) {
+      repeat_from(changed_at);
+    } else {
+      stable_feeds.push_back(&feed);
+      std::ranges::copy(feed.shards, std::back_inserter(stable_shards));
+    }
+  }
+  std::ranges::sort(stable_shards);
+  std::vector<PlannedFeed> plan = make_plan(stable_shards);
+  for (const Feed* feed : stable_feeds) {
+    if (std::erase(plan, PlannedFeed{feed->node, feed->shards, feed->loop}) == 0)
+      release_feed(*feed);
   }
   for (const PlannedFeed& planned : plan) open_feed(planned);
+}
+
+void FeedSet::note_route_change(ShardId shard) {
+  shards_[shard.value].route_changed_at = loop_.get_time();
+  if (!unconsolidated_since_) unconsolidated_since_ = loop_.get_time();
 }
 
 void FeedSet::abandon_shard(ShardId shard) {
@@ -248,8 +271,7 @@ void FeedSet::abandon_shard(ShardId shard) {
   preferences_.avoided_nodes[shard.value] = state.feed->node;
   state.avoid_until = loop_.get_time() + kAvoidDuration;
   // No route changes when the replica recovers, and the shard should return to it.
-  routes_changed_at_ = loop_.get_time();
-  is_consolidated_ = false;
+  note_route_change(shard);
   release_shard(shard);
 }
 

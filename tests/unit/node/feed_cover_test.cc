@@ -38,12 +38,13 @@ class PlacementRouter final : public Router {
   std::string_view get_client_address(NodeId) const override { return {}; }
   bool is_on_local_machine(NodeId node) const override { return node == local_machine_node; }
   bool is_lagging(ShardId, NodeId) const override { return false; }
-  bool is_slow(NodeId) const override { return false; }
+  bool is_slow(NodeId node) const override { return slow_nodes.contains(node); }
   void announce_lag(ShardId, bool) override {}
   void add_listener(Callback<void(ShardId)>) override {}
   void announce_replica(ShardId, Term, bool, bool) override {}
 
   NodeId local_machine_node;
+  std::set<NodeId> slow_nodes;
 
  private:
   std::vector<std::vector<NodeId>> serving_nodes_;
@@ -86,6 +87,21 @@ TEST(FeedCoverTest, ReplicasOfAShardServeSimilarNumbersOfFeeds) {
       ASSERT_LE(max_count - min_count, node_count % 3 == 0 ? 1 : 2) << node_count << " nodes";
     }
   }
+}
+
+TEST(FeedCoverTest, SlowReplicasNeverLeaveAllFeedsToOneNode) {
+  PlacementRouter router(3);
+  const auto count_feeds = [&] {
+    std::map<uint32_t, int> counts;
+    for (uint32_t id = 4; id < 16; ++id) {
+      for (const PlannedFeed& feed : plan_gateway_feeds(router, id)) ++counts[feed.node.value];
+    }
+    return counts;
+  };
+  router.slow_nodes = {NodeId(1)};
+  EXPECT_EQ(count_feeds(), (std::map<uint32_t, int>{{2, 6}, {3, 6}}));
+  router.slow_nodes = {NodeId(1), NodeId(2)};
+  EXPECT_EQ(count_feeds(), (std::map<uint32_t, int>{{1, 4}, {2, 4}, {3, 4}}));
 }
 
 TEST(FeedCoverTest, FeedsOfAFailedNodeSpreadOverItsCell) {
