@@ -7,3 +7,4 @@
 2. Does load leave a data machine whose link is 100 ms slower, and how long do writes and views wait after its power loss? Asked of the smaller cluster.
 3. 240,000 players ran. Do 600,000, with a storm of 12,000 and the power loss of a data machine, and what fails first? The same load per machine needs 30 data machines and 40
    gateway machines. Every second gateway has `peer.relay_interval_ms = 0`, which gives that option's gain within one run.
+4. That run never had complete views. Does the same cluster hold once feeds stay spread, the workers search the index, and the login ramp is slower?
