@@ -19,7 +19,6 @@ PeerLink::PeerLink(Context& context, std::unique_ptr<Connection> connection, boo
       is_outgoing_(is_outgoing),
       relay_(relay),
       deferred_flush_timer_(context.loop, [this] { flush_messages(); }),
-      aligned_flush_timer_(context.loop, [this] { flush_messages(); }),
       publish_timer_(context.loop, [this] { publish_queued_bytes(); }),
       scope_(context.loop) {
   shared_state_->id = ++context.last_link_id;
@@ -61,8 +60,6 @@ void PeerLink::on_frame(std::string_view bytes) {
   ++context_.counters.frames_received;
   context_.counters.bytes_received += bytes.size();
   const Status status = peer_.node == NodeId() ? receive_hello(bytes) : receive_messages(bytes);
-  if (context_.io_interval != Duration())
-    context_.loop.coalesce_wakeups_until(context_.loop.get_time() + get_io_delay());
   if (!status.ok()) context_.owner.on_link_failure(*this, status);
 }
 
@@ -136,13 +133,7 @@ void PeerLink::fail_later(Status reason) {
 }
 
 void PeerLink::post_flush() {
-  if (std::exchange(is_flush_posted_, true)) return;
-  if (context_.io_interval != Duration()) return aligned_flush_timer_.start(get_io_delay());
-  scope_.post([this] { flush_messages(); });
-}
-
-Duration PeerLink::get_io_delay() const {
-  return context_.io_interval - context_.clock.get_precise_time() % context_.io_interval;
+  if (!std::exchange(is_flush_posted_, true)) scope_.post([this] { flush_messages(); });
 }
 
 void PeerLink::flush_messages() {

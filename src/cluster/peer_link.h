@@ -86,8 +86,6 @@ class PeerLink final : private ConnectionHandler {
     // Their clocks may have run while the cluster was down.
     HashSet<NodeId> removed_nodes;
     uint64_t last_link_id = 0;
-    // Unless it is zero, frames are sent and read at multiples of it in cluster time.
-    Duration io_interval{};
   };
 
   // `relay` is zero unless `connection` is a tunnel.
@@ -136,7 +134,6 @@ class PeerLink final : private ConnectionHandler {
   void on_message_appended(Service service);
   void flush_messages();
   void post_flush();
-  Duration get_io_delay() const;
   void send_frame();
   void publish_queued_bytes();
 
@@ -160,7 +157,6 @@ class PeerLink final : private ConnectionHandler {
   uint64_t received_bytes_at_tick_ = 0;
   MonotonicTime send_time_ = MonotonicTime::min();
   Timer deferred_flush_timer_;
-  Timer aligned_flush_timer_;
   const std::shared_ptr<SharedLinkState> shared_state_ = std::make_shared<SharedLinkState>();
   Timer publish_timer_;
   TaskScope scope_;

@@ -64,10 +64,6 @@ void PeerMesh::set_topology(const internal::Topology& topology) {
   processes_.set_topology(topology);
   for (const uint32_t id : topology.removed_node_ids()) context_.removed_nodes.emplace(id);
   dial_schedule_.set_topology(topology);
-  const internal::NodeRecord* record = find_node_record(topology, options_.local_node);
-  const bool is_relay = record != nullptr && record->is_gateway_only() && !loop_networks_.empty() &&
-                        count_data_nodes(topology) >= options_.min_relay_link_count;
-  context_.io_interval = is_relay ? options_.relay_interval : Duration();
   if (listener_ == nullptr) return;
   scope_.post([this] {
     close_obsolete_links();

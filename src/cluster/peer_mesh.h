@@ -36,11 +36,6 @@ struct PeerMeshOptions {
   // Replaces the topology's peer_address, so that a proxy can be put on each link. Either end of a
   // link may dial, so both need an override.
   std::map<NodeId, std::string> address_overrides;
-  // The main loop of a gateway-only node with at least min_relay_link_count data nodes reads and
-  // writes its links only at multiples of this in cluster time. Its wake-ups and frames would
-  // otherwise grow with its links times its loops. Zero turns that off.
-  Duration relay_interval = 1ms;
-  size_t min_relay_link_count = 9;
   PeerLinkOptions link;
 };
 

@@ -95,8 +95,6 @@ void read_peer_table(TomlReader table, NodeConfig& config) {
   if (table.has_key("ca_file")) table.require_key("certificate_file");
   config.node.mesh.listen_address = config.peer.listen_address;
   config.node.mesh.advertised_address = config.peer.advertised_address;
-  table.read_duration("relay_interval_ms", config.node.mesh.relay_interval, 1ms);
-  if (config.node.mesh.relay_interval > 4ms) table.add_error("relay_interval_ms", "exceeds 4");
   table.read_strings("seeds", config.node.mesh.seed_addresses);
   for (const std::string& seed : config.node.mesh.seed_addresses) {
     if (parse_address(seed).ok()) continue;

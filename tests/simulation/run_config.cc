@@ -103,7 +103,6 @@ NodeOptions generate_node_options(SeededRandom& random) {
   options.view.min_degradable_cost = 0;
   shrink_size(options.view.max_feed_window_bytes, 256, 0.3);
   options.gateway.redirects_players = random.generate_bool(0.7);
-  options.mesh.min_relay_link_count = 4;
   shrink_size(options.shard_server.broadcast_reader_count, 2, 0.2);
   return options;
 }

@@ -76,33 +76,5 @@ TEST_F(LoopNetworkTest, EveryLoopLearnsTheRoutes) {
   EXPECT_EQ(get_secondary(2).router.find_leader(ShardId(3)), std::nullopt);
 }
 
-class RelayIntervalTest : public ClusterFixture {
- protected:
-  // Sends a message every 100 us from the last node's secondary loop to node 1.
-  uint64_t count_sent_frames(uint32_t data_node_count) {
-    start_cluster(data_node_count, /*gateway_count=*/1);
-    TestNode& gateway = get_node(data_node_count + 1);
-    const uint64_t initial_count = gateway.mesh.get_counters().frames_sent;
-    std::vector<std::string> messages;
-    for (int index = 0; index < 200; ++index) {
-      gateway.secondary.network.send_bytes(NodeId(1), kTestService,
-                                           messages.emplace_back(std::to_string(index)));
-      simulation_.run_for(100us);
-    }
-    simulation_.run_for(10ms);
-    EXPECT_EQ(get_node(1).recorder.links[data_node_count + 1].back(), messages);
-    return gateway.mesh.get_counters().frames_sent - initial_count;
-  }
-};
-
-TEST_F(RelayIntervalTest, GatewayOfManyDataNodesSendsOneFramePerInterval) {
-  // The 20 intervals, and at most one keepalive on each link.
-  EXPECT_LE(count_sent_frames(9), 21 + 9);
-}
-
-TEST_F(RelayIntervalTest, GatewayOfFewDataNodesSendsAtOnce) {
-  EXPECT_GT(count_sent_frames(3), 100);
-}
-
 }  // namespace
 }  // namespace subspace
