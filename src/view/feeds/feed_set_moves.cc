@@ -237,7 +237,8 @@ void FeedSet::consolidate_feeds() {
   std::vector<const Feed*> stable_feeds;
   std::vector<ShardId> stable_shards;
   for (const auto& [id, feed] : feeds_) {
-    MonotonicTime changed_at = MonotonicTime::min();
+    // A second move would repeat the queries of an unfinished one.
+    MonotonicTime changed_at = observer_.is_reloading(id) ? now : MonotonicTime::min();
     for (const ShardId shard : feed.shards) {
       changed_at = std::max(changed_at, shards_[shard.value].route_changed_at);
       // The plan omits lagging and avoided replicas, and no listener is told when they recover.
