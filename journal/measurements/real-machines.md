@@ -10,3 +10,4 @@
 4. That run never had complete views. Does the same cluster hold once feeds stay spread, the workers search the index, and the login ramp is slower?
 5. The scene loops of two cells saturated again. Do 16 cells, and the sorted table of scenes, hold 600,000? That is 48 data machines and 40 gateway machines. The same build then runs
    at 60,000 for the CPU ratio, with 24 and with 96 shards, which is the cost of a large default shard count.
+6. What does that build take at 240,000 players, on the cluster of the first question?
