@@ -175,6 +175,11 @@ enum class AccountNames {
 };
 
 StatusOr<PlayerId> read_player_claim(const Json& claims, const char* name, AccountNames names) {
+  // The parser rounds a number beyond 64 bits, so different accounts would get one id.
+  if (get_member(claims, name).is_number_float()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the token's {} claim is a number, but not a 64-bit integer; send it as a string", name));
+  }
   const std::string text = read_text_claim(claims, name);
   const char* end = text.data() + text.size();
   PlayerId player;

@@ -93,6 +93,20 @@ TEST(Token, RefusesBadClaimsAndSyntax) {
   EXPECT_FALSE(verifier.verify_token(token.substr(0, token.rfind('.') + 2)).ok());
 }
 
+TEST(Token, SubjectsBeyond64BitsNeverShareAPlayer) {
+  const std::string secret = TokenKey::generate_secret();
+  TokenVerifier verifier{{*TokenKey::parse(secret)}};
+  verifier.issuer = "provider";
+  const auto verify_subject = [&](const std::string& json) {
+    return verifier.verify_token(
+        make_hmac_token(secret, R"({"iss":"provider","exp":9999999999,"sub":)" + json + "}"));
+  };
+  EXPECT_NE(verify_subject(R"("110169484474386276334")").value().player,
+            verify_subject(R"("110169484474386276335")").value().player);
+  EXPECT_TRUE(absl::IsInvalidArgument(verify_subject("110169484474386276334").status()));
+  EXPECT_EQ(verify_subject("7").value().player, PlayerId(7));
+}
+
 TEST(Token, ChecksAudience) {
   const std::string secret = TokenKey::generate_secret();
   const TokenKey key = *TokenKey::parse(secret);
