@@ -121,10 +121,13 @@ TEST_P(ShardOutageTest, LoginAndWarpLandInAnIncompleteViewOfTheReachableVessels)
 TEST_P(ShardOutageTest, UnreachableVesselIsNotReportedAsAbsent) {
   EXPECT_GRANTED(viewer_->set_focus(stopped_station_));
   EXPECT_GRANTED(host_->track({stopped_ship_}));
+  ASSERT_TRUE(
+      wait_until([&] { return host_->get_view().find_tracked_vessel(stopped_ship_) != nullptr; }));
   start_outage();
   EXPECT_EQ(viewer_->get_view().get_status(), v1::VIEW_STATUS_INCOMPLETE);
   const v1::VesselVersion* tracked = host_->get_view().find_tracked_vessel(stopped_ship_);
-  EXPECT_TRUE(tracked == nullptr || tracked->sequence() == 1);
+  ASSERT_NE(tracked, nullptr);
+  EXPECT_EQ(tracked->sequence(), 1U);
 
   end_outage();
   ASSERT_TRUE(wait_until([&] { return viewer_->get_view().is_complete(); }));
