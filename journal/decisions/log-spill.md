@@ -16,6 +16,7 @@ meanwhile, and kept serving the returned machine's feeds and players. With years
 | **A temporary file per group, read ahead in checked blocks** | Chosen. Raft keeps each entry's position, and only learns that an entry may be unloaded. |
 
 The file is unlinked as soon as it is open, so it needs no recovery, no format version and no clean-up. An error drops the entries, and the replica gets a snapshot as before.
+So does a write that would leave [less than 1 GiB free](../bugs/log-spill-fills-disk.md).
 
 A replay applies every update, and a snapshot only copies their packed form. So the files are bounded by 2 GiB and 5 minutes. Once a needed entry has been dropped, nothing more
 is spilled until the member is back within the log; otherwise a node that is gone for days would double the survivors' writes.

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/path_counter.h"
 #include "storage/checked_block.h"
+#include "storage/expendable_file.h"
 
 namespace subspace {
 namespace {
@@ -19,7 +20,7 @@ constexpr size_t kMaxLoadedBytes = size_t{16} << 20;
 class LogSpill::SpillFile {
  public:
   SpillFile(FileSystem& files, ShardId shard)
-      : files_(files), name_(fmt::format("spill-{}", shard)) {}
+      : files_(files), name_(fmt::format("{}spill-{}", kExpendableFilePrefix, shard)) {}
 
   StatusOr<std::vector<Block>> append_entries(std::span<const RaftEntry> entries,
                                               size_t block_bytes) {

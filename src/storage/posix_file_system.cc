@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -11,6 +12,7 @@
 #include <fmt/core.h>
 
 #include "common/thread_progress.h"
+#include "storage/expendable_file.h"
 #include "storage/posix_mapped_file.h"
 
 namespace subspace {
@@ -57,6 +59,7 @@ class PosixFile final : public File {
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
+    if (is_expendable_) SUBSPACE_RETURN_IF_ERROR(check_free_space(bytes.size()));
     while (!bytes.empty()) {
       const auto address = reinterpret_cast<uintptr_t>(bytes.data());
       set_direct((address | offset | bytes.size()) % kDiskBlockBytes == 0);
@@ -86,6 +89,16 @@ class PosixFile final : public File {
   }
 
  private:
+  Status check_free_space(size_t write_bytes) const {
+    struct statvfs volume{};
+    if (::fstatvfs(descriptor_, &volume) != 0) return make_error("stat the volume of", path_);
+    const uint64_t free_bytes = uint64_t{volume.f_bavail} * volume.f_frsize;
+    if (free_bytes >= kReservedDiskBytes + write_bytes) return absl::OkStatus();
+    return absl::ResourceExhaustedError(
+        fmt::format("cannot write {} bytes to {}: {} MiB are free, and {} MiB are reserved",
+                    write_bytes, path_.native(), free_bytes >> 20, kReservedDiskBytes >> 20));
+  }
+
   // Only a hint: where the call fails, the page cache is used.
   void set_direct(bool is_direct) {
     if (std::exchange(is_direct_, is_direct) != is_direct) {
@@ -95,6 +108,7 @@ class PosixFile final : public File {
 
   const int descriptor_;
   const Path path_;
+  const bool is_expendable_ = path_.filename().native().starts_with(kExpendableFilePrefix);
   bool is_direct_ = false;
 };
 
