@@ -563,3 +563,17 @@ was ready 20 s later, in two runs of two. Whether the peers erase their replicas
 
 Since 939bbd0a the peers refuse that topology, and their logs name the remedy. In one run of the same case no node was ready after 20 s either; the peers presumably
 await the forked node under the restart rule. Their recovery after its directory is moved aside was not run. `OldSoleDiskTest` covers both refusals, and has had no second reader.
+
+## Orchestrators, shard outages and the log spill
+
+A reader who wrote none of them compared the tests and the checker of these features at 774caee3 with 975f0534.
+
+| change | verdict |
+|---|---|
+| A repeated `init` must succeed, in `cluster_commands_test` and `test_disk_faults`. | The behaviour changed, with an upgrade step. Both still require the refusal for another setting, and the second an unchanged cluster id. `test_init_does_not_hide_lost_disks` is unchanged. |
+| The token fuzzer parses unsigned headers, and `provider_keys_test` follows a new type. | Stricter, and equal. |
+| The checker tests the freshness of incomplete landings. | Stricter. It still cannot tell which vessels such a landing should have. |
+| The simulator's fault `stop_shard`. | Heavier with more than three data nodes. With fewer, it does nothing, so 3 draws of 71 inject no fault. |
+| `make_small_options` and two cases of `failing_disk_test` turn the spill off, as half of the simulator's seeds do by a zero age. | Equal: they still reach the snapshots that they test. `RandomFaultTest` keeps its 8 seeds, and has 8 more with the spill. No test failed a spill's write or read; `test_log_spill.py` now does the first. |
+| `memory_budget_test` counts evictions instead of drops. | Equal: a renamed counter, under the same bound. |
+| The new `UnreachableVesselIsNotReportedAsAbsent` accepted a tracked vessel that was absent during the outage. | **Too lax** for its name. It now waits for the version before the outage, and requires it to stay. Nobody else has read that. |
