@@ -220,6 +220,12 @@ void check_module_move(const Run& run, const Version& event, const v1::VesselAtt
         describe(event), describe(other), before.ShortDebugString(), after.ShortDebugString());
   }
   if (is_merge) return;
+  if (const v1::AccessPolicy& access = other.message->attributes().access();
+      access.hides_cargo() != before.access().hides_cargo() ||
+      access.is_unlisted() != before.access().is_unlisted()) {
+    findings.report(kWriteRules, "{} differs from {} in hides_cargo or is_unlisted",
+                    describe(other), describe(event));
+  }
   if (before.modules_size() != after.modules_size()) findings.add_count("splits_of_modules");
   check_detach_position(run, other, event.host_id != 0 ? event.host_id : event.vessel_id, findings);
 }

@@ -26,15 +26,24 @@ bool is_trade_visitor(const Version& version, const v1::VesselAttributes& before
          version.vessel_id;
 }
 
+bool can_pay(const Run& run, const v1::AccessPolicy& access, uint64_t player_id) {
+  return is_granted(run, access.piloting(), player_id) &&
+         is_listed(run, access.trading(), player_id);
+}
+
 // check_module_move() verifies that the part has the owner of the module.
-bool splits_own_module(const Run& run, const Version& parent, const v1::VesselAttributes& before) {
+bool can_split(const Run& run, const Version& parent, const v1::VesselAttributes& before) {
+  const uint64_t actor_id = parent.write->player_id;
+  const bool can_pilot = is_granted(run, before.access().piloting(), actor_id);
   const Vessel* part =
       run.find_vessel(parent.message == nullptr ? 0 : parent.message->partner_id());
   const Version* first = part == nullptr ? nullptr : part->find_version(1);
   if (first == nullptr || first->message == nullptr)
-    return std::ranges::count(before.modules(), parent.write->player_id, &v1::Module::owner_id) > 0;
+    return can_pilot || std::ranges::count(before.modules(), actor_id, &v1::Module::owner_id) > 0;
   const v1::VesselAttributes& attributes = first->message->attributes();
-  return attributes.owner_id() == parent.write->player_id && attributes.cargo().empty();
+  if (attributes.owner_id() == before.owner_id()) return can_pilot;
+  if (!attributes.cargo().empty()) return can_pay(run, before.access(), actor_id);
+  return can_pilot || attributes.owner_id() == actor_id;
 }
 
 bool has_access(const Run& run, const Version& version, const v1::VesselAttributes& before) {
@@ -54,15 +63,11 @@ bool has_access(const Run& run, const Version& version, const v1::VesselAttribut
     case v1::WRITE_KIND_MERGE:
       return is_granted(run, access.merging(), actor_id);
     case v1::WRITE_KIND_SPLIT:
-      return is_granted(run, access.piloting(), actor_id) ||
-             splits_own_module(run, version, before);
+      return can_split(run, version, before);
     case v1::WRITE_KIND_DOCK:
       return is_granted(run, version.host_id != 0 ? access.piloting() : access.docking(), actor_id);
     case v1::WRITE_KIND_TRADE:
-      if (is_trade_visitor(version, before)) {
-        return is_granted(run, access.piloting(), actor_id) &&
-               is_listed(run, access.trading(), actor_id);
-      }
+      if (is_trade_visitor(version, before)) return can_pay(run, access, actor_id);
       return is_granted(run, access.trading(), actor_id) ||
              std::ranges::count(before.offers(), actor_id, &v1::Offer::player_id) > 0;
     // The right to undock may come from the other vessel.

@@ -113,6 +113,10 @@ EventDraft create_part(const WriteContext& write, const EventDraft& parent,
   if (module != nullptr) {
     if (request.name().empty()) vessel.set_name(module->name());
     vessel.set_kind(module->kind());
+    // A later SetAccess could not hide the first version.
+    const v1::AccessPolicy& access = parent.attributes.access();
+    if (access.hides_cargo()) vessel.mutable_access()->set_hides_cargo(true);
+    if (access.is_unlisted()) vessel.mutable_access()->set_is_unlisted(true);
   } else if (parent.attributes.has_access()) {
     *vessel.mutable_access() = parent.attributes.access();
   }
@@ -170,6 +174,8 @@ Refusal decide_split(WriteContext write, const VesselSnapshot& vessel, const v1:
       !request.cargo().empty()) {
     SUBSPACE_RETURN_IF_REFUSED(check_right(write.actor, vessel.id, attributes, Right::kPiloting));
   }
+  if (module != nullptr && module->owner_id() != attributes.owner_id() && !request.cargo().empty())
+    SUBSPACE_RETURN_IF_REFUSED(check_right(write.actor, vessel.id, attributes, Right::kPaying));
   SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, vessel, attributes));
   if (const VesselId host = vessel.head->attributes->get_host(); host != VesselId())
     SUBSPACE_RETURN_IF_REFUSED(stamp_at_reading(write, vessel, reading, "host_id", host));

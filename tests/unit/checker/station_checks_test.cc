@@ -33,6 +33,20 @@ class MergeTest : public CheckerTest {
     versions_.back().port_count = 2;
   }
 
+  // Completes the merge, splits the module off again, and returns the part's version.
+  TestVersion& add_split() {
+    add_host_half("module_id: 7 owner_id: 1");
+    call(1, "split { vessel_id: 8 module_id: 7 payload: 'p' cargo { good_id: 1 quantity: 5 } }",
+         "write { vessel_id: 9 sequence: 1 stamp: 2000 partner_sequence: 4 }");
+    constexpr const char* kSplit = "write_kind: WRITE_KIND_SPLIT actor_id: 1 ";
+    versions_.push_back(
+        {8, 4, 2000, 0,
+         fmt::format("{} partner_id: 9 partner_sequence: 1 state_age_ms: 1000", kSplit), "", 15});
+    versions_.push_back(
+        {9, 1, 2000, 0, fmt::format("{} partner_id: 8 partner_sequence: 4", kSplit), "", 5});
+    return versions_.back();
+  }
+
   std::vector<TestVersion> versions_;
 };
 
@@ -49,16 +63,13 @@ TEST_P(MergeTest, ModuleKeepsItsOwner) {
 }
 
 TEST_P(MergeTest, SplitReturnsThePortsOfTheModule) {
-  add_host_half("module_id: 7 owner_id: 1");
-  call(1, "split { vessel_id: 8 module_id: 7 payload: 'p' cargo { good_id: 1 quantity: 5 } }",
-       "write { vessel_id: 9 sequence: 1 stamp: 2000 partner_sequence: 4 }");
-  constexpr const char* kSplit = "write_kind: WRITE_KIND_SPLIT actor_id: 1 ";
-  versions_.push_back(
-      {8, 4, 2000, 0,
-       fmt::format("{} partner_id: 9 partner_sequence: 1 state_age_ms: 1000", kSplit), "", 15});
-  versions_.push_back({9, 1, 2000, 0, fmt::format("{} partner_id: 8 partner_sequence: 4", kSplit),
-                       "", 5, is_faulty() ? 2 : 1});
+  add_split().port_count = is_faulty() ? 2 : 1;
   expect_violations({"conservation"}, versions_);
+}
+
+TEST_P(MergeTest, PartHasThePrivacyOfItsParent) {
+  add_split().attributes = is_faulty() ? "access { is_unlisted: true }" : "";
+  expect_violations({"write-rules"}, versions_);
 }
 
 // Vessel 8 is a vendor.

@@ -155,6 +155,44 @@ TEST_F(StationTest, ModuleStaysWithItsOwnerAndCargoWithTheStation) {
   EXPECT_EQ(run_text(owner_, "remove < vessel_id: {} >", station_), kAccepted);
 }
 
+TEST_F(StationTest, SplitOfCargoToAnotherOwnerNeedsThePayingRight) {
+  const VesselId lab = attach_module(builder_, station_, 0, "cargo < good_id: 1 quantity: 5 >");
+  const VesselId truss = attach_module(owner_, station_, 1, "");
+  constexpr std::string_view kCargo = "cargo < good_id: 1 quantity: 2 >";
+  const auto set_trading_grant = [&](const std::string& grant) {
+    return run_text(
+        owner_,
+        "set_access < vessel_id: {} access < piloting < everyone: true > trading < {} > > >",
+        station_, grant);
+  };
+  ASSERT_EQ(set_trading_grant("everyone: true"), kAccepted);
+  EXPECT_EQ(split(builder_, station_, lab, kCargo).error().code(), v1::PERMISSION_DENIED);
+  EXPECT_EQ(split(stranger_, station_, lab, kCargo).error().code(), v1::PERMISSION_DENIED);
+  EXPECT_EQ(get_quantity(station_, 1), 5);
+  EXPECT_EQ(split(stranger_, station_, truss, kCargo).error().code(), kAccepted);
+
+  ASSERT_EQ(set_trading_grant(fmt::format("player_ids: {}", builder_.id)), kAccepted);
+  EXPECT_EQ(split(builder_, station_, lab, kCargo).error().code(), kAccepted);
+  EXPECT_EQ(get_quantity(station_, 1), 1);
+}
+
+TEST_F(StationTest, SplitModuleInheritsPrivacyButNoGrant) {
+  const VesselId lab = attach_module(owner_, station_, 0, "");
+  const VesselId truss = attach_module(owner_, station_, 1, "");
+  EXPECT_FALSE(
+      get_attributes(VesselId(split(owner_, station_, truss).write().vessel_id())).has_access());
+  ASSERT_EQ(run_text(owner_,
+                     "set_access < vessel_id: {} access < piloting < everyone: true > hides_cargo: "
+                     "true is_unlisted: true > >",
+                     station_),
+            kAccepted);
+  const v1::AccessPolicy access =
+      get_attributes(VesselId(split(owner_, station_, lab).write().vessel_id())).access();
+  EXPECT_TRUE(access.hides_cargo());
+  EXPECT_TRUE(access.is_unlisted());
+  EXPECT_FALSE(access.has_piloting());
+}
+
 TEST_F(StationTest, TransferMovesOnlyThePreviousOwnersModules) {
   attach_module(owner_, station_, 0, "");
   attach_module(builder_, station_, 1, "");
