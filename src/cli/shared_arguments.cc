@@ -149,6 +149,12 @@ StatusOr<v1::Settings> SettingsArguments::load_settings() const {
 StatusOr<v1::ChangeSettings> SettingsArguments::parse_change() const {
   v1::ChangeSettings change;
   SUBSPACE_ASSIGN_OR_RETURN(*change.mutable_settings(), parse_settings());
+  // The request cannot distinguish an empty list from an absent one.
+  SUBSPACE_ASSIGN_OR_RETURN(const auto root, TomlReader::parse_with_overrides(file, overrides));
+  if (root.has_key("launch_sites") && change.settings().launch_sites().empty()) {
+    return absl::InvalidArgumentError(
+        "launch_sites is empty; `subspace admin settings reset launch_sites` removes all sites");
+  }
   if (change.settings().good_allowances().empty()) return change;
   SettingsArguments other_arguments = *this;
   std::erase_if(other_arguments.overrides,

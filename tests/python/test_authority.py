@@ -53,6 +53,12 @@ def test_invalid_site_is_refused(admin, tmp_path):
     assert len(admin.call_operator("change_settings")["settings"]["launch_sites"]) == 2
 
 
+def test_empty_list_of_sites_is_not_ignored(admin):
+    error = admin.run_command("settings", "set", "launch_sites=[]", "max_burn_ms=5000", exit_code=1)
+    assert "settings reset launch_sites" in error
+    assert admin.call_operator("change_settings")["settings"]["max_burn_ms"] == 120_000
+
+
 def test_operator_searches_over_http(admin):
     vessels = [make_imported_vessel(z_mm=6_400_000_000 + index * 5000, kind=kind,
                                     access={"is_unlisted": True})
