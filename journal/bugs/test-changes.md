@@ -577,3 +577,22 @@ A reader who wrote none of them compared the tests and the checker of these feat
 | `make_small_options` and two cases of `failing_disk_test` turn the spill off, as half of the simulator's seeds do by a zero age. | Equal: they still reach the snapshots that they test. `RandomFaultTest` keeps its 8 seeds, and has 8 more with the spill. No test failed a spill's write or read; `test_log_spill.py` now does the first. |
 | `memory_budget_test` counts evictions instead of drops. | Equal: a renamed counter, under the same bound. |
 | The new `UnreachableVesselIsNotReportedAsAbsent` accepted a tracked vessel that was absent during the outage. | **Too lax** for its name. It now waits for the version before the outage, and requires it to stay. Nobody else has read that. |
+
+## Stations, authority and searches
+
+A reviewer who wrote none of them read the changes that b3bc7d2d, 4a4e8600 and their follow-ups made to existing tests and checks. No test was removed, and no check accepts
+a history of the earlier request kinds that it refused before, except where the rule itself changed. The planted bugs were read, and not run.
+
+| change | verdict |
+|---|---|
+| The visitor of an operator's undock may have a flight plan. | A new rule. `check_inherited_legs` demands exactly the host's later legs. |
+| The `merging` grant allows `ChangeDefinition`, and a stranger's version lacks a hidden cargo. | New rules, and as strict without the new fields. |
+| A removal may follow a docked version, and `check_cargo` skips a merge. | Equally strict: the host must be the partner, and `check_partner` adds up both cargoes. |
+| A view is judged while a leg starts. | Stricter. |
+| `DOCKED` for a `Remove` is accepted if the vessel has any module. | Looser than the rule, which needs another player's module. Vessels without modules are judged as before. |
+| A purchase's range has a tolerance for each host, and a listing with bounds skips thinned vessels. | New requests only. The second is documented. |
+| A player who ever was a service is exempt from authority for the whole run. | A gap: an exemption that outlived the role would pass. Real nodes end it. |
+| A split needed only the piloting right. | It repeated [the server's defect](split-bypasses-cargo-rules.md), and is now stricter. |
+| `trade_without_payment` and `dock_at_occupied_port` have new replacements. | The same defects in the new code. |
+| A quarter of the simulator's seeds turn authority on, and new requests join the mix. | Those seeds accept fewer updates, and the earlier requests get a smaller share. No limit changed. |
+| `vessel_reads_test`, `held_version_test` and the checker's fixture | New parameters; the same assertions. |

@@ -1,0 +1,24 @@
+# An independent test of stations, authority, searches and privacy
+
+A tester who wrote none of these features read their code, and used them on three real nodes. It found [two defects of `Split`](split-bypasses-cargo-rules.md) and
+[one of the command line](empty-launch-sites-ignored.md). Each row is one run, and found nothing else.
+
+| case | result |
+|---|---|
+| The tutorial's four Python programs in order, with the same two players, under its rules | All pass. |
+| Dock, merge, purchase, split, search and a refused teleport from TypeScript and C# | Right. A stranger's view gains and loses a hidden cargo with `SetAccess` and `TransferOwnership`, and a `STALE` error lacks it (TypeScript). |
+| After a final crash: split of a module, of a part and of a docked vessel; undock, detach, `SetDockedState` | Every resulting vessel is a wreck, and its update gets `CRASHED`. |
+| Launches at rest, radial, parabolic and hyperbolic; legs that are too early; a split after a leg; undoing a leg | Accepted and refused as documented. |
+| The service role granted and revoked during a login | The login ends, and the exemption follows the role. |
+| Purchases and a merge beyond 2^53 units; splits at the quota; writes to a merged vessel from the past | Refused with the true reason. |
+| Data of 3f07c25, upgraded: 2,001 purchases, 667 merges and 667 splits under three pauses of 4 s, a backup and a kill | The replies, the final cargo and the event stream have the same totals. A restart preserves every vessel. The restored backup has no half of a write, and keeps the role, settings and offers. |
+| A service with 2,000 vessels, of which 1,800 are unlisted | No listing or cursor names one, and tracking has no hidden cargo. An erasure ends the role. |
+| 108 filtered listings and 27 searches from five times, after random updates, merges, splits and removals; again with `exact_retention_ms` 1000 | Equal to look-ups by id with the Python SDK's propagation. |
+
+Not tried: purchases from thinned history, the object store, more than three nodes, and settings that differ between nodes.
+
+## Limits that a studio may not expect
+
+- The operator cannot rename a module or split it off. An offensive name stays until a player splits the module off, or the operator removes the whole station.
+- A mispriced vendor offer cannot be withdrawn from players who are behind the station's newest version, and its stock is unlimited. One write far ahead keeps it open.
+- A pilot who sent 25 updates a second got `STALE` for 6 of 100, during 30 purchases.
