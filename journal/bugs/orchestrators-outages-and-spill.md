@@ -1,7 +1,7 @@
 # An independent test of orchestrators, shard outages and the log spill
 
 A reader who wrote none of the three read their code, and then used real processes on a busy 32-core machine. That found [a full disk](log-spill-fills-disk.md) and
-[a shared player id](large-numeric-subjects-share-a-player.md), which are fixed, and the two open defects below.
+[a shared player id](large-numeric-subjects-share-a-player.md), which are fixed, and the two defects below.
 
 ## Open
 
@@ -9,10 +9,12 @@ A reader who wrote none of the three read their code, and then used real process
 directories, restart them and repeat `init`. The gateway refuses each with `has cluster_id ..., expected ...`. It fails `/readyz` and passes `/healthz`, so no orchestrator
 restarts it. A restart by hand joins the new cluster in 0.5 s. It could exit when it has no link and meets another cluster of its own name.
 
-**A spill does not expire while its shard has no quorum.** Its age is measured to the log's last entry, and only after a checkpoint. Kill one node of three, send a chat message and
+## Fixed later
+
+**A spill did not expire while its shard had no quorum.** Its age is measured to the log's last entry, and only after a checkpoint. Kill one node of three, send a chat message and
 90 MB of definitions with `buffer_memory_mib = 128`, and kill a second node. The survivor still had the message in `/proc/PID/fd` after 6 minutes; with a quorum, the files
 were closed after 5. The purge of the log does not reach them, so redacted text stays on that disk until the quorum returns or the node restarts. Expiry by the clock would
-cost the returning replica a snapshot just when the shard needs it; dropping the files at each purge would not.
+cost the returning replica a snapshot just when the shard needs it; dropping the files at each purge would not. We chose the clock, because the limit of five minutes is then one rule.
 
 ## What held
 

@@ -596,3 +596,5 @@ a history of the earlier request kinds that it refused before, except where the 
 | `trade_without_payment` and `dock_at_occupied_port` have new replacements. | The same defects in the new code. |
 | A quarter of the simulator's seeds turn authority on, and new requests join the mix. | Those seeds accept fewer updates, and the earlier requests get a smaller share. No limit changed. |
 | `vessel_reads_test`, `held_version_test` and the checker's fixture | New parameters; the same assertions. |
+
+The tightened `UnreachableVesselIsNotReportedAsAbsent` has had a second reader: it first waits for the vessel, and then requires what it had only allowed.

@@ -212,7 +212,10 @@ void ReplicaGroup::compact_log() {
   drop_entries_through(index);
 
   index = spill_.get_last_index();
-  if (!spill_.is_empty() && !is_spill_useful()) drop_entries_through(index);
+  if (!spill_.is_empty() && !is_spill_useful()) {
+    SUBSPACE_COUNT_PATH("spilled_log_expired");
+    drop_entries_through(index);
+  }
   const auto exceeds_limit = [&] { return log.count_bytes(index, checkpoint_index) > max_bytes; };
   if (!exceeds_limit() || try_spill_retained_entries()) return;
   while (exceeds_limit()) index = index + 1;
@@ -226,9 +229,10 @@ void ReplicaGroup::evict_retained_entries() {
 // A snapshot's recipient needs the later entries however long the transfer takes.
 bool ReplicaGroup::is_spill_useful() const {
   const RaftLog& log = raft_.get_log();
-  return has_snapshot_recipient() || (!has_dropped_needed_entries_ &&
-                                      log.get_last_time() - log.get_time(log.get_base_index() + 1) <
-                                          host_.options.max_spilled_log_age);
+  return has_snapshot_recipient() ||
+         (!has_dropped_needed_entries_ &&
+          host_.clock.get_time() - log.get_time(log.get_base_index() + 1) <
+              host_.options.max_spilled_log_age);
 }
 
 bool ReplicaGroup::try_spill_retained_entries() {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/path_counter.h"
 #include "unit/replication/test_cluster.h"
 
 namespace subspace {
@@ -60,6 +61,19 @@ TEST(LogSpillTest, AbsenceBeyondTheAgeLimitNeedsOneSnapshotPerShard) {
   ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/3, options);
   stop_node_under_load(cluster, 10s);
   EXPECT_EQ(restart_and_converge(cluster), 3);
+}
+
+// The file may hold redacted text.
+TEST(LogSpillTest, SpillExpiresWithoutAQuorum) {
+  const PathCounter& expiries = path_counter<"spilled_log_expired">;
+  ReplicationOptions options = make_spill_options();
+  options.max_spilled_log_age = 15s;
+  ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/1, options);
+  stop_node_under_load(cluster, 10s);
+  const uint64_t initial_count = expiries.get_count();
+  cluster.stop_node(kNode2);
+  cluster.run_for(10s);
+  EXPECT_EQ(expiries.get_count(), initial_count + 1);
 }
 
 TEST(LogSpillTest, AbsenceBeyondTheSizeLimitNeedsOneSnapshotPerShard) {
