@@ -45,6 +45,7 @@
 | [gateway-layout](decisions/gateway-layout.md) | Few data nodes, and gateways by site |
 | [history](decisions/history.md) | Storing vessel history |
 | [identity-providers](decisions/identity-providers.md) | Keys and accounts of an identity provider |
+| [large-clusters](decisions/large-clusters.md) | What grows faster than the players |
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
 | [log-spill](decisions/log-spill.md) | Keeping an absent replica's log on disk |

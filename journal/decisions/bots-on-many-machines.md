@@ -15,7 +15,7 @@ among processes that share no memory and no clock, with no agent on the machines
 
 **Test.** Three parts of `storm --scale 0.03`, in time namespaces whose monotonic clocks were 7,777 s apart, on one busy machine. The clock
 uncertainty was 0.6 to 1.1 ms and the drift -0.7 to 0.1 ms. The merged report met every wait, and the records together had no violation. One record
-alone has violations, as it must: the other parts' trades are missing. It has not run on several machines yet.
+alone has violations, as it must: the other parts' trades are missing. [real-machines](../measurements/real-machines.md) has the runs on up to 88 machines.
 
 **A faster ramp took longer.** Twelve parts with 1,800 bots in all first rounded their rates up to 1,200 logins a second in sum. The ramp then took
 26 to 33 s, most of it for the last third of the bots, probably because refused logins back off. At 300 a second it took 5 s. The full-size ramp, planned for

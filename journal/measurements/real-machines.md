@@ -11,3 +11,92 @@
 5. The scene loops of two cells saturated again. Do 16 cells, and the sorted table of scenes, hold 600,000? That is 48 data machines and 40 gateway machines. The same build then runs
    at 60,000 for the CPU ratio, with 24 and with 96 shards, which is the cost of a large default shard count.
 6. What does that build take at 240,000 players, on the cluster of the first question?
+
+## Setup
+
+Virtual machines with 8 AMD EPYC cores, at least 2 ms apart, whose speeds differ between hosts. Their traffic passes through user-space tunnels, which took another 0.13 to 0.45 cores
+per machine and are not counted. One node ran on each, by `scripts/run-bench-machine`. A gateway machine had three gateway loops on CPUs 0-3, and 15,000 bots on CPUs 4-7. A data machine had no
+gateway loop, and two scene loops, or three at 600,000 players. No build had profile guidance, **no run was checked**, and each ran once. Admission control was off from run 3 on. All runs took 258 core-hours.
+
+| build | contents |
+|---|---|
+| A | 975f0534 |
+| B | da2a8ca4, with [one directory per node, reader counts and the relay interval](../decisions/large-clusters.md) |
+| C | 2bdbccee, with those, the interval off, and the first changes to feed moves |
+| D | 13c9ceb5, with all changes of that decision, the first version of `ProbeTable`, ticks for scene loops, and a thread-local `ProbeSelection` that was not committed |
+
+## All runs
+
+Waits are the median and the worst window's p99, in ms; for run 7, the p99 of its first 60 s.
+
+| run | build | players | data + gateway machines | cores | per 60,000 | `update_ack` | `update_delivery` | `landing` | `chat` | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | A | 60,000 | 3 + 4 | 13.0 | 13.0 | p99 57 | p99 119 | p99 164 | p99 121 | First 60 s. A replica on a slow host installed 34 snapshots and served no feed. |
+| 2 | A | 240,000 | 12 + 16 | | | | | | | **No measurement.** One gateway's admission control stalled its logins, and its bots could not move. |
+| 3 | A | 240,000 | 12 + 16 | 49.9 | 12.5 | 15, 51 | 76, 125 | 84, 205 | 61, 442 | Four waits missed. |
+| 4 | B | 612,500 | 30 + 40 | | | | | | | **Failed.** On the gateway that we watched, every landing was late. A seventh of the deliveries arrived. |
+| 5 | C | 612,500 | 30 + 40 | | | | | | | **Failed**, with a ramp of 65 s instead of 25. There too, every landing was late. |
+| 6 | D | 60,000 | 3 + 4 | 10.5 | 10.5 | 11, 24 | 68, 90 | 68, 109 | 42, 64 | Every wait met. |
+| 7 | D | 612,500 | 48 + 40 | 174 | 17.1 | 22, 336 | 84, 541 | 156, 688 | 68, 242 | Slow ramp. **Eight waits missed**, and the benchmark rejected it for a bot lag of 113 ms. |
+| 8 | D | 60,000 | 3 + 4 | 11.7 | 11.7 | 13, 38 | 72, 98 | 78, 156 | 45, 90 | Run 6's machines with 96 shards instead of 24. `update_ack` missed. |
+| 9 | D | 240,000 | 12 + 16 | 43.4 | 10.8 | 15, 129 | 78, 221 | 84, 221 | 54, 184 | **Five waits missed**, and rejected for one part's bot lag of 113 ms. |
+
+**CPU per player is 1.03 times that of 60,000 at 240,000, and 1.62 times at 600,000, against a target of 1.4.** Run 7 had 12,000 coasting players and 500 traders beside `steady`, and 1.1% of its view
+time was degraded. Its import of 20 million vessels took 53 s; with 10 cells it took 93 and 106 s.
+
+| stolen cores per machine: median, p90, worst | run 1 | run 3 | run 6 | run 7 | run 8 | run 9 |
+|---|---|---|---|---|---|---|
+| data | 0.4, 2.0, 2.0 | 0.3, 1.4, 1.6 | 0.1, 0.3, 0.3 | 0.5, 2.0, 3.5 | 0.0, 0.1, 0.1 | 0.5, 1.2, 1.4 |
+| gateway | 0.3, 0.5, 0.5 | 0.5, 1.6, 2.0 | 0.0, 0.1, 0.1 | 0.3, 1.3, 2.5 | 0.0, 0.2, 0.2 | 0.3, 2.7, 2.7 |
+
+In runs 4 and 5 the worst data machines lost 4.2 and 2.5 cores, and the worst gateways 1.8 and 4.5.
+
+## Where the time went
+
+The [limit](time-accounting.md#steady) is 3.0 cores per 60,000 players, so runs 6, 9 and 7 took 3.5, 3.6 and 5.7 times the limit. That count leaves out that every cell answers every scene.
+Sending is part of the kernel's time. Runnable threads wait for a CPU.
+
+| players | threads | count | cores | computing | kernel | disk | runnable | idle | busy: median, p90, worst node |
+|---|---|---|---|---|---|---|---|---|---|
+| 60,000 | gateway loops | 12 | 6.08 | 21% | 30% | 0% | 1% | 48% | 50, 58, 58% |
+| | main loops of data nodes | 3 | 1.54 | 45% | 7% | 0% | 1% | 48% | 53, 53, 53% |
+| | scene loops | 6 | 1.24 | 19% | 2% | 0% | 0% | 79% | 20, 23, 23% |
+| | query workers | 12 | 0.26 | 2% | 0% | 0% | 0% | 98% | 2, 3, 3% |
+| | main loops of gateways | 4 | 0.34 | 4% | 4% | 0% | 3% | 88% | 11, 15, 15% |
+| | `log` | 3 | 0.13 | 1% | 3% | 17% | 0% | 79% | 22, 24, 24% |
+| 240,000 | gateway loops | 48 | 23.7 | 24% | 25% | 0% | 6% | 44% | 57, 70, 71% |
+| | main loops of data nodes | 12 | 5.7 | 36% | 11% | 0% | 3% | 49% | 51, 57, 61% |
+| | scene loops | 24 | 5.9 | 21% | 4% | 0% | 2% | 73% | 26, 34, 35% |
+| | query workers | 48 | 2.5 | 5% | 0% | 0% | 1% | 94% | 6, 9, 10% |
+| | main loops of gateways | 16 | 2.3 | 6% | 8% | 0% | 12% | 74% | 25, 36, 42% |
+| | `log` | 12 | 0.5 | 1% | 3% | 21% | 0% | 75% | 22, 36, 37% |
+| 612,500 | gateway loops | 120 | 73.2 | 32% | 29% | 0% | 12% | 27% | 72, 83, 91% |
+| | main loops of data nodes | 47 of 48 | 23.1 | 33% | 16% | 0% | 12% | 39% | 62, 71, 85% |
+| | scene loops | 141 | 35.1 | 21% | 4% | 0% | 9% | 67% | 34, 44, 66% |
+| | query workers | 188 | 19.6 | 9% | 1% | 0% | 7% | 83% | 18, 25, 42% |
+| | main loops of gateways | 40 | 10.4 | 12% | 14% | 0% | 26% | 48% | 50, 62, 72% |
+| | `log` | 47 | 2.0 | 1% | 4% | 25% | 2% | 69% | 31, 41, 49% |
+
+Per 60,000 players, run 7 took 6.6 cores more than run 6: 2.3 in scene loops, 1.7 in query workers, 1.1 in gateway loops, 0.8 in data nodes' main loops and 0.7 in gateways' main loops.
+So **scenes are three fifths of the growth**. A gateway sent 1,900, 5,600 and 14,000 peer frames a second at the three sizes, and a data node ran 360, 1,450 and 5,900 queries.
+
+**Why the last were last.** In run 7 the gateways' own p99 of `update_ack` was 53 ms at best, 70 at the median, 238 at the 90th percentile and 26 s at worst. Of the eight worst, four lost 1.3 to 2.5 cores to
+their hosts. On the other four, the bots lagged by 0.35 to 38 s with little stolen time; the two worst had gateway loops 86 to 90% busy, so their processors were probably slower. Real clients would have
+been redirected. `landing` had a p99 of 460 ms or more on every gateway, because it waits for the slowest of 16 cells. Run 9's tail was not traced; four of its 16 gateways lost over 2.3 cores.
+
+## What fails first
+
+**The scene loops of one cell.** Each cell answers all 5,400 new scenes a second, and matches its writes against all open ones. With 10 cells, a replica's three loops were mostly 25 to 60% busy while all three replicas served.
+Some cell always had a replica with a slow-node verdict. Its partners then carried half as much again, and on slower hosts they reached 92 to 100%. From there the load feeds itself: a landing that waits keeps its old scene, so
+gateways held 6,400 to 7,200 scenes instead of 3,300, and neither run recovered in the 45 and 33 s that were observed. In run 5, `filter_probe_blocks` was 35% of such loops, with 140,000 scenes each.
+
+The ramp matters for the same reason. Run 4 began with 38,000 new scenes a second, which no number of cells divides.
+
+## Faults
+
+| run | fault | result |
+|---|---|---|
+| 1 | One data machine of three sends 100 ms late for 40 s | Named after 2 s. Writes waited up to 2.3 s. The p99 of `update_ack` was 672 ms in the first 15 s and then **stayed at 125 ms**. The third replica was in its snapshot loop meanwhile, so this is not a clean test. |
+| 1 | That third machine is cut off and loses power | Writes waited up to 0.64 s, and views 1.1 s. It had shed its load before. |
+| 7 | 12,000 players sync to one station within 3 s | Their `landing` p99 was 2.2 s, and 54% of their view time was then degraded. Bystanders' p99 of `update_ack` rose from 336 to 623 ms, and of `landing` from 688 to 918 ms. |
+| 7 | During that storm, one data machine is cut off and loses power | On the median gateway, writes waited up to 1.0 s and views 2.0 s. Writes resumed within 2 s on 37 of 40 gateways, and views within 5 s on 39. The worst, **88 s and 6.1 s**, were on the gateway whose bots already lagged by 38 s. The fault came only 4 s before the end of the measurement, so later effects were not seen. |
