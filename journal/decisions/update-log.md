@@ -45,13 +45,15 @@ appends to one log per shard and checkpoint, with a pointer to the vessel's prev
 150 bytes instead of 350. A checkpoint pays for the pointers. Prefetching the whole log in order left it at 90 ns a version; following 48 lists in turns restored the old cost.
 In `writes`, whose longest lists exceed the cache, `store` became dearer: 1.7 µs per update instead of 1.35, in one pair of runs at an eighth of the size whose measured phases took 9.0 and 11.7 µs per update in all.
 
+With all changes, and those that others made meanwhile, two more such pairs took 8.7 and 8.3 µs against 10.4 and 10.1. The peers were not run again. **None of these changes was measured by itself in a full-size `steady`.**
+
 ## Compaction
 
 The 0.48 cores were not a steady rate. They were 14 s of CPU in a window of 30 s, unevenly among the nodes. The heads of 2 million vessels take 306 MB, compressed. A cycle flushes 29 MB
 (ten times the figure at a tenth of the load), uncompressed, and the table was rewritten whenever newer files were as large as the rest. **What the import leaves in those files brings that rewrite forward into the
-measurement**, so part of the figure belongs to the import; this follows from the sizes, and was not traced in that run. The import's own backlog ends within 10 s of it. A profile 200 s into `combined_machine_loss` also caught such a rewrite. The threshold is now three times the rest, for up to 0.6 GB more of disk at that size.
+measurement**, so part of the figure belongs to the import; this follows from the sizes, and was not traced in that run. The import's own backlog ends within 10 s of it. A profile 200 s into `combined_machine_loss` also caught such a rewrite. The threshold is now three times the rest, for up to 0.6 GB more of disk at that size. Its gain was not measured.
 
-"Stopping writes" came from a cycle's flush that followed one that the memory budget had started, with room for only two memtables. There are four now, within the same budget.
+"Stopping writes" came from a cycle's flush that followed one that the memory budget had started, with room for only two memtables. There are four now, within the same budget. Small runs never showed the warning, so none confirms the fix.
 
 ## Wrong guesses, and what was not kept
 
