@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client.h"
+#include "client/definition_cache.h"
 #include "event_recorder.h"
 #include "host_loop.h"
 #include "host_network.h"
@@ -49,6 +50,7 @@ struct SubspaceClient {
   // One for each unanswered token_request.
   std::deque<TokenCallback> token_callbacks;
   Client client;
+  DefinitionCache definitions{loop, client};
 };
 
 namespace {
@@ -145,12 +147,24 @@ uint32_t subspace_get_state(SubspaceClient* client, double now_ms) {
   state.set_view_status(view.get_status());
   if (view.get_cut_distance_m()) state.set_cut_distance_m(*view.get_cut_distance_m());
   if (view.get_degradation()) *state.mutable_degradation() = *view.get_degradation();
+  state.set_is_fetching_definitions(client->definitions.is_fetching());
   return client->store_result(state);
 }
 
 uint32_t subspace_find_vessel(SubspaceClient* client, uint64_t vessel_id) {
   const auto* version = client->client.get_view().find_newest_version(VesselId(vessel_id));
   return client->store_result(version ? *version : v1::VesselVersion::default_instance());
+}
+
+void subspace_fetch_definitions(SubspaceClient* client, double now_ms) {
+  client->loop.advance_time(now_ms);
+  client->definitions.fetch_missing();
+}
+
+uint32_t subspace_find_definition(SubspaceClient* client, uint64_t vessel_id) {
+  const std::string* content = client->definitions.find_definition(VesselId(vessel_id));
+  client->result.assign(content ? *content : std::string_view());
+  return client->result.size();
 }
 
 uint32_t subspace_locate_vessels(SubspaceClient* client, int64_t time) {

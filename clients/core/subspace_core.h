@@ -58,7 +58,7 @@ SUBSPACE_API void subspace_destroy(SubspaceClient* client);
 SUBSPACE_API const void* subspace_get_result(const SubspaceClient* client);
 
 // Does what is due, and returns the size of an Output. Call it after the functions that report,
-// receive, send or provide, and at Output.next_poll_ms; or just once in each rendered frame.
+// receive, send, provide or fetch, and at Output.next_poll_ms; or just once in each rendered frame.
 SUBSPACE_API uint32_t subspace_poll(SubspaceClient* client, double now_ms);
 
 // The transport's handshakes are complete.
@@ -85,6 +85,14 @@ SUBSPACE_API uint32_t subspace_get_state(SubspaceClient* client, double now_ms);
 // Returns the size of the newest v1.VesselVersion of a visible or tracked vessel, with its
 // attributes. Zero if there is none.
 SUBSPACE_API uint32_t subspace_find_vessel(SubspaceClient* client, uint64_t vessel_id);
+
+// Downloads the definitions that the view lacks, nearest vessel first, and evicts those that it no
+// longer needs. Call it after a landing and then about once a second; each call also retries failed
+// downloads. ClientState.is_fetching_definitions is set until the downloads have ended.
+SUBSPACE_API void subspace_fetch_definitions(SubspaceClient* client, double now_ms);
+// Returns the size of a vessel's definition. Zero if the vessel is not in view, or its definition
+// is empty or has not arrived.
+SUBSPACE_API uint32_t subspace_find_definition(SubspaceClient* client, uint64_t vessel_id);
 
 // These three return the size of a result that holds the count of its vessels as a uint64_t, then
 // each SubspaceVessel at universe time `time`, and then their payloads.

@@ -1,6 +1,6 @@
 #include "client/definition_cache.h"
 
-#include "model/definition_frame.h"
+#include "client/definition_encoding.h"
 #include "model/protocol.h"
 
 namespace subspace {
@@ -33,21 +33,22 @@ void DefinitionCache::fetch_next() {
            find_definition(vessel) != nullptr;
   });
   if (waiting_vessels_.empty()) return;
-  v1::GetViewDefinitions request;
-  request.set_accepts_zstd(true);
+  v1::Request request;
+  v1::GetViewDefinitions& download = *request.mutable_get_view_definitions();
+  download.set_accepts_zstd(kAcceptsZstdDefinitions);
   for (size_t index = 0; index < std::min(waiting_vessels_.size(), kMaxViewDefinitionCount);
        ++index)
-    request.add_vessel_ids(waiting_vessels_[index].value);
+    download.add_vessel_ids(waiting_vessels_[index].value);
   is_fetching_ = true;
-  client_.send(request,
-               tasks_.guard([this](const v1::Reply& reply) { accept_batch(reply.definitions()); }));
+  client_.send_in_place(
+      request, tasks_.guard([this](const v1::Reply& reply) { accept_batch(reply.definitions()); }));
 }
 
 void DefinitionCache::accept_batch(const v1::DefinitionBatch& batch) {
   is_fetching_ = false;
   const size_t previous_count = contents_by_hash_.size();
   for (const v1::Definition& definition : batch.definitions()) {
-    if (auto content = decompress_definition_frame(definition.zstd_frame()))
+    if (auto content = decode_definition(definition))
       contents_by_hash_.emplace(definition.hash(), *std::move(content));
   }
   // After a refusal or during a landing, the next fetch_missing() tries again.

@@ -170,6 +170,27 @@ namespace Subspace
             return size > 0 ? _core.ParseResult<VesselVersion>(size) : null;
         }
 
+        /// <summary>
+        /// Downloads the definitions that the view lacks, nearest vessel first, and evicts those that it no longer
+        /// needs. Call it after a landing and then about once a second. The task completes when the downloads have
+        /// ended; the next call retries those that have failed.
+        /// </summary>
+        public Task FetchDefinitionsAsync()
+        {
+            NativeCore.subspace_fetch_definitions(_core, NativeCore.GetTimeMs());
+            return WaitUntilAsync(() => !GetState().IsFetchingDefinitions, TimeSpan.MaxValue);
+        }
+
+        /// <summary>A copy. Null if the vessel is not in view, or its definition is empty or not fetched.</summary>
+        public byte[]? FindDefinition(ulong vesselId)
+        {
+            int size = NativeCore.subspace_find_definition(_core, vesselId);
+            if (size == 0) return null;
+            var content = new byte[size];
+            _core.CopyResult(size, ref content);
+            return content;
+        }
+
         /// <summary>Fills the table with the vessels in view. For rendering, pass ClientState.EstimatedTime.</summary>
         public void LocateVessels(long time, VesselTable table) =>
             table.CopyResult(_core, NativeCore.subspace_locate_vessels(_core, time));

@@ -64,6 +64,10 @@ namespace Subspace
         [DllImport(Library)]
         public static extern int subspace_find_vessel(NativeCore client, ulong vesselId);
         [DllImport(Library)]
+        public static extern void subspace_fetch_definitions(NativeCore client, double nowMs);
+        [DllImport(Library)]
+        public static extern int subspace_find_definition(NativeCore client, ulong vesselId);
+        [DllImport(Library)]
         public static extern int subspace_locate_vessels(NativeCore client, long time);
         [DllImport(Library)]
         public static extern int subspace_locate_vessel(NativeCore client, ulong vesselId, long time);

@@ -198,6 +198,23 @@ export class Client {
     return bytes.length > 0 ? fromBinary(v1.VesselVersionSchema, bytes) : undefined;
   }
 
+  /**
+   * Downloads the definitions that the view lacks, nearest vessel first, and evicts those that it
+   * no longer needs. Call it after a landing and then about once a second. It resolves when the
+   * downloads have ended; the next call retries those that have failed.
+   */
+  async fetchDefinitions(): Promise<void> {
+    this.#core.fetchDefinitions();
+    this.#schedulePoll();
+    await this.waitUntil(() => !this.getState().isFetchingDefinitions, Infinity);
+  }
+
+  /** A copy. Undefined if the vessel is not in view, or its definition is empty or not fetched. */
+  findDefinition(vesselId: bigint): Uint8Array | undefined {
+    const content = this.#core.findDefinition(vesselId);
+    return content.length > 0 ? content : undefined;
+  }
+
   /** The vessels in view at `time`, by id. For rendering, pass `getState().estimatedTime`. */
   locateVessels(time: bigint): Vessel[] {
     return decodeVessels(this.#core.locateVessels(time));

@@ -22,6 +22,8 @@ interface CoreExports {
   subspace_issue_stamp(client: Pointer, nowMs: number): bigint;
   subspace_get_state(client: Pointer, nowMs: number): number;
   subspace_find_vessel(client: Pointer, vesselId: bigint): number;
+  subspace_fetch_definitions(client: Pointer, nowMs: number): void;
+  subspace_find_definition(client: Pointer, vesselId: bigint): number;
   subspace_locate_vessels(client: Pointer, time: bigint): number;
   subspace_locate_vessel(client: Pointer, vesselId: bigint, time: bigint): number;
   subspace_locate_version(client: Pointer, ...rest: [...Bytes, time: bigint]): number;
@@ -106,6 +108,14 @@ export class Core {
 
   findVessel(vesselId: bigint): Uint8Array {
     return this.#copyResult(this.#exports.subspace_find_vessel(this.#client, vesselId));
+  }
+
+  fetchDefinitions(): void {
+    this.#exports.subspace_fetch_definitions(this.#client, performance.now());
+  }
+
+  findDefinition(vesselId: bigint): Uint8Array {
+    return this.#copyResult(this.#exports.subspace_find_definition(this.#client, vesselId));
   }
 
   locateVessels(time: bigint): Uint8Array {

@@ -2,9 +2,10 @@
 // The process ends only if no closed client has left a timer or a socket behind.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 
-import { Client, v1 } from "subspace-client";
+import { Client, makeMotion, v1 } from "subspace-client";
 
 const [url = "", token = ""] = process.argv.slice(2);
 const options = { urls: [url], token };
@@ -37,6 +38,42 @@ await test("an invalid value fails only its own request", async () => {
   assert.equal(client.locateVersion({}, 0n), undefined);
   const earth = client.welcome.bodies.find((body) => body.name === "Earth");
   assert.equal(client.locateVersion({ state: { motion: earth?.orbit } }, 5n)?.location?.bodyId, 1);
+  client.close();
+});
+
+await test("the definition cache follows the view", async () => {
+  const client = await Client.connect(options);
+  const motion = makeMotion({ bodyId: 4, position: [8e6, 0, 0], velocity: [0, 7059, 0] });
+  // Two of these exceed the size of one batch.
+  const makeDefinition = () => new Uint8Array(randomBytes(300_000));
+  const shared = makeDefinition();
+  const definitions = [shared, shared, makeDefinition(), undefined];
+  const vesselIds: bigint[] = [];
+  for (const definition of definitions) {
+    const vessel = { state: { motion }, definition };
+    vesselIds.push((await client.send("launch", { stamp: client.getStamp(), vessel })).vesselId);
+  }
+  const [firstId = 0n, secondId = 0n] = vesselIds;
+  await client.send("setFocus", { focus: { centre: { case: "vesselId", value: firstId } } });
+  await client.waitUntil(() => vesselIds.every((id) => client.findVessel(id)));
+  const findDefinitions = () => vesselIds.map((id) => client.findDefinition(id));
+  const fetchAll = async () => {
+    // A batch may omit definitions that are slow to read.
+    while (findDefinitions().slice(0, 3).includes(undefined)) await client.fetchDefinitions();
+  };
+  assert.equal(client.findDefinition(firstId), undefined);
+  await fetchAll();
+  assert.deepEqual(findDefinitions(), definitions);
+
+  definitions[1] = makeDefinition();
+  await client.send("changeDefinition", { vesselId: secondId, definition: definitions[1] });
+  await client.waitUntil(() => !client.findDefinition(secondId));
+  await fetchAll();
+  assert.deepEqual(findDefinitions(), definitions);
+
+  const repeatedFetch = client.fetchDefinitions();
+  assert.equal(client.getState().unansweredCount, 0);
+  await repeatedFetch;
   client.close();
 });
 

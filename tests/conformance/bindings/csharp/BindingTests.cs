@@ -19,6 +19,7 @@ internal static class BindingTests
         ThrowingHandlerLosesNoEvent(MakeOptions());
         DisposeInAHandlerEndsEveryTask(MakeOptions());
         FailedTokenRefreshClosesTheClient(MakeOptions());
+        DefinitionCacheFollowsTheView(MakeOptions());
         Console.WriteLine("passed");
     }
 
@@ -114,6 +115,29 @@ internal static class BindingTests
         client.Poll();
         Check(closeCount == 1, "Closed is raised once");
         Catch<ObjectDisposedException>(() => client.GetStamp());
+    }
+
+    private static void DefinitionCacheFollowsTheView(ClientOptions options)
+    {
+        using var client = new Client(options);
+        Await(client, client.LogInAsync());
+        var definition = new byte[300_000];
+        new Random(1).NextBytes(definition);
+        var orbit = new Location(4, new Vector3d(9e6, 0, 0), new Vector3d(0, 6655, 0));
+        var vessel = new NewVessel { State = new VesselState { Motion = orbit.ToMotion() }, Definition = definition };
+        Task<Reply> launch = client.SendAsync(new Launch { Stamp = client.GetStamp(), Vessel = vessel });
+        Await(client, launch);
+        ulong vesselId = launch.Result.Write!.VesselId;
+        Await(client, client.SendAsync(new SetFocus { Focus = new Focus { VesselId = vesselId } }));
+        TimeSpan timeout = TimeSpan.FromSeconds(60);
+        Await(client, client.WaitUntilAsync(() => client.FindVessel(vesselId) != null, timeout));
+        Check(client.FindDefinition(vesselId) == null, "no definition precedes the fetch");
+        // A batch may omit definitions that are slow to read.
+        while (client.FindDefinition(vesselId) == null) Await(client, client.FetchDefinitionsAsync());
+        Check(client.FindDefinition(vesselId)!.SequenceEqual(definition), "the definition is unchanged");
+        Check(client.FetchDefinitionsAsync().IsCompleted, "a cached definition is not downloaded again");
+        Await(client, client.SendAsync(new Remove { VesselId = vesselId }));
+        Await(client, client.WaitUntilAsync(() => client.FindDefinition(vesselId) == null, timeout));
     }
 
     private static void FailedTokenRefreshClosesTheClient(ClientOptions options)
