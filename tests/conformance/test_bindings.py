@@ -3,9 +3,12 @@
 import socket
 import subprocess
 
+import pytest
+
 from browser import run_browser, serve_directory
-from paths import REPOSITORY
-from sdks import BUILD_ROOT, WITH_TOOLS
+from driver import Driver
+from paths import BUILD_DIRECTORY, REPOSITORY
+from sdks import BUILD_ROOT, SDKS, WITH_TOOLS
 
 
 def test_csharp(cluster):
@@ -20,6 +23,24 @@ def test_typescript(cluster):
     program = REPOSITORY / "tests/conformance/bindings/binding_tests.ts"
     subprocess.check_call([WITH_TOOLS, "node", program, url, cluster.sign_player_token()],
                           timeout=120)
+
+
+@pytest.mark.parametrize("sdk_name", ["csharp-mono", "csharp-dotnet", "typescript-node"])
+async def test_login_succeeds_while_lookups_are_slow_or_fail(sdk_name, cluster, tmp_path,
+                                                             monkeypatch):
+    (sdk,) = (sdk for sdk in SDKS if sdk.name == sdk_name)
+    node = cluster.manifest["nodes"][0]
+    url = f"ws://{node['websocket_address']}" if sdk.uses_websocket else (
+        f"tcp://{node['client_address']}")
+    token = cluster.sign_player_token()
+    monkeypatch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "test/libmock_resolver.so"))
+    monkeypatch.setenv("MOCK_RESOLVER_DIRECTORY", str(tmp_path))
+    async with Driver(sdk).run_process() as driver:
+        # The address and the delay in milliseconds. The last delay exceeds the driver's timeout.
+        for record in ("127.0.0.1 8000", "invalid 0", "invalid 600000"):
+            (tmp_path / "play.test").write_text(record)
+            await driver.start_login([url.replace("127.0.0.1", "play.test")], token)
+            await driver.receive_event("welcome")
 
 
 def test_hidden_tab_without_any_socket_keeps_reconnecting():

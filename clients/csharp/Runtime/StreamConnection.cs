@@ -54,7 +54,7 @@ namespace Subspace
         {
             using var socket = new Socket(SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
             using CancellationTokenRegistration registration = closing.Register(socket.Dispose);
-            IPAddress[] addresses = await Dns.GetHostAddressesAsync(url.DnsSafeHost).ConfigureAwait(false);
+            IPAddress[] addresses = await HostResolver.ResolveHostAsync(url.DnsSafeHost).ConfigureAwait(false);
             // They are tried in turn, so in a fixed order a silent host would hide the others in every attempt.
             await socket.ConnectAsync(addresses.OrderBy(_ => Guid.NewGuid()).ToArray(), url.Port).ConfigureAwait(false);
             var network = new NetworkStream(socket);

@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { WebSocket } from "ws";
 
+import { resolveHost } from "./node_resolver.js";
 import type { Platform } from "./platform.js";
 
 export const platform: Platform = {
@@ -18,6 +19,8 @@ export const platform: Platform = {
     const options = {
       ca: caCertificates,
       perMessageDeflate: false,
+      lookup: resolveHost,
+      autoSelectFamily: true,
       autoSelectFamilyAttemptTimeout: 1000,
     };
     const socket = new WebSocket(url, options);
