@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import tarfile
 
 import pytest
@@ -12,6 +13,7 @@ import pytest
 from local_cluster import run_cluster
 from paths import REPOSITORY
 from proxy import Proxy
+from sdk_installation import install_cpp_sdk, install_python_sdk
 from sdks import BUILD_ROOT, WITH_TOOLS
 
 PACKAGE_DIRECTORY = BUILD_ROOT / "sdks"
@@ -55,11 +57,26 @@ def install_unity_package(directory):
     return ["mono", directory / "output/Game.dll"]
 
 
-@pytest.mark.parametrize("install, scheme, address_key", [
-    (install_npm_package, "ws", "websocket_address"),
-    (install_nuget_package, "tcp", "client_address"),
-    (install_unity_package, "tcp", "client_address")], ids=["npm", "nuget", "unity"])
-async def test_first_flight_survives_a_kill(install, scheme, address_key, tmp_path):
+def install_core_package(directory):
+    (package,) = PACKAGE_DIRECTORY.glob("subspace-core-*.tar.gz")
+    with tarfile.open(package) as archive:
+        archive.extractall(directory)
+    root = directory / "subspace-core"
+    run_tool(root, "cc", "-std=c99", "-pedantic-errors", "-fsyntax-only", "subspace_core.h")
+    run_tool(root, "protoc", "-I", root / "proto", "--python_out=.", *root.rglob("*.proto"))
+    shutil.copy(REPOSITORY / "tests/conformance/core_flight.py", root)
+    return [sys.executable, "-E", root / "core_flight.py"]
+
+
+@pytest.mark.parametrize("install, url_prefix, address_key", [
+    (install_npm_package, "ws://", "websocket_address"),
+    (install_nuget_package, "tcp://", "client_address"),
+    (install_unity_package, "tcp://", "client_address"),
+    (install_core_package, "tcp://", "client_address"),
+    (install_cpp_sdk, "", "client_address"),
+    (install_python_sdk, "", "client_address")],
+    ids=["npm", "nuget", "unity", "core", "cpp", "python"])
+async def test_first_flight_survives_a_kill(install, url_prefix, address_key, tmp_path):
     command = install(tmp_path)
     # Without redirects, both players stay on the first node that accepts them.
     with run_cluster(False, ["--set", "client.redirect_players=false"]) as cluster:
@@ -67,7 +84,7 @@ async def test_first_flight_survives_a_kill(install, scheme, address_key, tmp_pa
         proxy = await Proxy(first_node[address_key]).start()
         proxy.round_trip_s = 0.1
         process = await asyncio.create_subprocess_exec(
-            *command, f"{scheme}://127.0.0.1:{proxy.port}", cluster.sign_player_token(),
+            *command, f"{url_prefix}127.0.0.1:{proxy.port}", cluster.sign_player_token(),
             cluster.sign_player_token(), stdout=subprocess.PIPE)
         try:
             async with asyncio.timeout(120):

@@ -1,0 +1,30 @@
+"""Each function installs an SDK outside the repository, and returns the command of its example."""
+
+import shutil
+import subprocess
+import sys
+
+from paths import BUILD_DIRECTORY, REPOSITORY
+
+
+def install_cpp_sdk(directory):
+    prefix, example_directory = directory / "sdk", directory / "example"
+    for arguments in (
+        ["--install", BUILD_DIRECTORY, "--component", "sdk", "--prefix", prefix],
+        ["-S", REPOSITORY / "examples/cpp", "-B", example_directory,
+         f"-DCMAKE_PREFIX_PATH={prefix}"],
+        ["--build", example_directory],
+    ):
+        subprocess.check_call(["cmake", *arguments])
+    return [example_directory / "first_flight"]
+
+
+def install_python_sdk(directory):
+    # Installing regenerates files that concurrent tests import, so it runs on a copy.
+    for source in ("clients/python", "proto", "src/orbit"):
+        shutil.copytree(REPOSITORY / source, directory / source)
+    shutil.rmtree(directory / "clients/python/subspace/v1")
+    subprocess.check_call([sys.executable, "-m", "venv", "--system-site-packages", directory])
+    subprocess.check_call([directory / "bin/pip", "install", "--no-index", "--no-build-isolation",
+                           directory / "clients/python"])
+    return [directory / "bin/python", REPOSITORY / "examples/python/first_flight.py"]
