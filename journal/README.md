@@ -21,6 +21,7 @@
 | [checker](decisions/checker.md) | An independent record checker |
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
+| [python-on-the-core](decisions/python-on-the-core.md) | Prototypes of a Python SDK on the core, and what the move needs |
 | [client-failover](decisions/client-failover.md) | Client failover |
 | [client-transport](decisions/client-transport.md) | The transport to clients |
 | [cluster-copies](decisions/cluster-copies.md) | A copy of a cluster beside the original |

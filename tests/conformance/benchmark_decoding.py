@@ -1,7 +1,8 @@
 """Prints the CPU time of each SDK for a frame in which all 256 vessels of its view have moved.
 
 A scripted node sends 20 frames a second. The time is that of the driver's whole process tree, with
-its sockets, runtime and garbage collection, less its time while no frame arrives.
+its sockets, runtime and garbage collection, less its time while no frame arrives. The last row is
+the control: Chromium receives the same frames without an SDK, and only counts them.
 """
 
 import argparse
@@ -13,18 +14,30 @@ from pathlib import Path
 
 import websockets
 
+from browser import run_browser, serve_directory
 from driver import Driver, wait_until
 from local_cluster import make_vessel, run_cluster
 from scripted_node import ScriptedNode
-from sdks import SDKS
+from sdks import BUILD_ROOT, SDKS
 from subspace import messages as v1
 
 VESSEL_COUNT = 256
 FRAME_INTERVAL_MS = 50
 PAYLOAD_BYTES = 64
 WARMUP_FRAME_COUNT = 1000
+# Chromium's own startup tasks take about 35 s, and would distort the idle load and one column.
+BROWSER_STARTUP_S = 45
+IDLE_FRAME_INTERVAL_S = 0.9
 # Velocity, attitude and payload runs.
 DIFFERENCE_FLAGS = 16 | 32 | 128
+CONTROL_NAME = "chromium-without-sdk"
+CONTROL_SCRIPT = """
+    window.frameCount = 0;
+    window.socket = new WebSocket(arguments[0]);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => socket.send(new Uint8Array(arguments[1]));
+    socket.onmessage = ({ data }) => { frameCount += data.byteLength > 0; };
+"""
 
 
 def encode_varint(value):
@@ -73,34 +86,71 @@ class MovingViewNode(ScriptedNode):
             await asyncio.sleep(interval_s)
 
 
+class CpuMeter:
+    """Sends a node's frames, and measures the process tree that receives them."""
+
+    def __init__(self, node, pid, wait_for_delivery):
+        self._node, self._pid, self._wait_for_delivery = node, pid, wait_for_delivery
+        self._idle_core_count = 0
+
+    async def measure_idle_load(self, startup_s):
+        await self._node.send_frames(
+            round(startup_s / IDLE_FRAME_INTERVAL_S), IDLE_FRAME_INTERVAL_S, False)
+        for _ in range(WARMUP_FRAME_COUNT // 20):
+            await self._measure_load(20, 0)
+        cpu_s, time_s = await self._measure_load(5, IDLE_FRAME_INTERVAL_S, False)
+        self._idle_core_count = cpu_s / time_s
+
+    async def measure_frame_ms(self, frame_count, has_view):
+        cpu_s, time_s = await self._measure_load(frame_count, FRAME_INTERVAL_MS / 1000, has_view)
+        return (cpu_s - self._idle_core_count * time_s) * 1000 / frame_count
+
+    async def _measure_load(self, *frames):
+        start_cpu_s, start_time = measure_cpu_s(self._pid), time.monotonic()
+        await self._node.send_frames(*frames)
+        await self._wait_for_delivery()
+        return measure_cpu_s(self._pid) - start_cpu_s, time.monotonic() - start_time
+
+
 async def measure_sdk(sdk, welcome, frame_count):
     """Returns the milliseconds per frame: empty, with a view, and with each vessel located."""
     node = MovingViewNode(welcome)
-
-    async def measure_load(*frames):
-        start_cpu_s, start_time = measure_cpu_s(driver.pid), time.monotonic()
-        await node.send_frames(*frames)
-        await wait_until(has_caught_up)
-        return measure_cpu_s(driver.pid) - start_cpu_s, time.monotonic() - start_time
 
     async def has_caught_up():
         return (await driver.get_state()).time == node.time
 
     async with Driver(sdk).run_process() as driver, node.accept_login(driver):
+        meter = CpuMeter(node, driver.pid, lambda: wait_until(has_caught_up))
         await node.send_frame(node.landing)
         await driver.run_command("render", 1)
-        for _ in range(WARMUP_FRAME_COUNT // 20):
-            await measure_load(20, 0)
-        idle_cpu_s, idle_time_s = await measure_load(5, 0.9, False)
+        await meter.measure_idle_load(BROWSER_STARTUP_S if sdk.runs_in_browser else 0)
         results = []
         for has_view, is_rendering in ((False, 0), (True, 0), (True, 1)):
             await driver.run_command("render", is_rendering)
             start_count = (await driver.get_state()).located_count
-            cpu_s, time_s = await measure_load(frame_count, FRAME_INTERVAL_MS / 1000, has_view)
-            results.append((cpu_s - idle_cpu_s * time_s / idle_time_s) * 1000 / frame_count)
+            results.append(await meter.measure_frame_ms(frame_count, has_view))
         assert (await driver.get_state()).located_count - start_count == frame_count * VESSEL_COUNT
         assert {version.sequence for version, _ in (await driver.get_view(node.time)).values()} == {
             1 + node.time // FRAME_INTERVAL_MS}
+    return results
+
+
+async def measure_control(welcome, frame_count):
+    """Returns the milliseconds per frame: empty, and with a view."""
+    node = MovingViewNode(welcome)
+    with serve_directory(BUILD_ROOT / "drivers/browser") as page_url, run_browser() as browser:
+        browser.get(f"{page_url}/sdk.js")
+        async with node.run_server(uses_websocket=True) as url:
+            login = v1.ClientFrame(login=v1.Login()).SerializeToString()
+            browser.execute_script(CONTROL_SCRIPT, url, list(login))
+            await node.receive_frame()
+            # Each query through WebDriver would add to the browser's CPU time.
+            meter = CpuMeter(node, browser.service.process.pid, lambda: asyncio.sleep(0.05))
+            await meter.measure_idle_load(BROWSER_STARTUP_S)
+            start_count = browser.execute_script("return frameCount")
+            results = [await meter.measure_frame_ms(frame_count, has_view)
+                       for has_view in (False, True)]
+            assert browser.execute_script("return frameCount") - start_count == 2 * frame_count
     return results
 
 
@@ -115,9 +165,14 @@ async def fetch_welcome(cluster):
         return frame.welcome
 
 
+def print_row(name, results):
+    print(f"| {name} |", *(f"{result:.2f} |" for result in results), flush=True)
+
+
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sdk", action="append", choices=[sdk.name for sdk in SDKS])
+    parser.add_argument("--sdk", action="append",
+                        choices=[*(sdk.name for sdk in SDKS), CONTROL_NAME])
     parser.add_argument("--frame-count", type=int, default=200)
     arguments = parser.parse_args()
     with run_cluster(has_tls=False) as cluster:
@@ -125,8 +180,9 @@ async def main():
     print("| SDK | empty frame, ms | 256 updates | and located |\n|---|---|---|---|")
     for sdk in SDKS:
         if not arguments.sdk or sdk.name in arguments.sdk:
-            results = await measure_sdk(sdk, welcome, arguments.frame_count)
-            print(f"| {sdk.name} |", *(f"{result:.2f} |" for result in results), flush=True)
+            print_row(sdk.name, await measure_sdk(sdk, welcome, arguments.frame_count))
+    if not arguments.sdk or CONTROL_NAME in arguments.sdk:
+        print_row(CONTROL_NAME, await measure_control(welcome, arguments.frame_count))
 
 
 if __name__ == "__main__":

@@ -14,16 +14,21 @@ class ScriptedNode:
         self._frames = asyncio.Queue()
 
     @contextlib.asynccontextmanager
-    async def accept_login(self, driver):
-        """Connects the driver's client, and closes it at the end."""
-        if driver.sdk.uses_websocket:
+    async def run_server(self, uses_websocket):
+        """Yields the URL."""
+        if uses_websocket:
             server = await websockets.serve(self._serve_websocket, "127.0.0.1", 0, compression=None)
         else:
             server = await asyncio.start_server(self._serve_stream, "127.0.0.1", 0)
-        scheme = "ws" if driver.sdk.uses_websocket else "tcp"
+        scheme = "ws" if uses_websocket else "tcp"
         with contextlib.closing(server):
-            await driver.start_login(
-                [f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token")
+            yield f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    @contextlib.asynccontextmanager
+    async def accept_login(self, driver):
+        """Connects the driver's client, and closes it at the end."""
+        async with self.run_server(driver.sdk.uses_websocket) as url:
+            await driver.start_login([url], "token")
             assert (await self.receive_frame()).HasField("login")
             try:
                 yield

@@ -28,6 +28,7 @@ class Sdk:
     # Its orbits equal the server's bit for bit.
     is_exact: bool = True
     controls_by_websocket: bool = False
+    runs_in_browser: bool = False
 
 
 def make_launcher(*command, **environment):
@@ -81,6 +82,7 @@ _PYTHON_LAUNCHER = make_launcher(
     sys.executable, REPOSITORY / "tests/conformance/drivers/python_driver.py",
     PYTHONPATH=str(REPOSITORY / "clients/python"))
 _TYPESCRIPT = {"uses_websocket": True, "controls_by_websocket": True}
+_BROWSER = {**_TYPESCRIPT, "takes_authority": False, "runs_in_browser": True}
 
 SDKS = [
     Sdk("cpp", make_launcher(BUILD_DIRECTORY / "test/cpp_driver")),
@@ -90,8 +92,8 @@ SDKS = [
     Sdk("csharp-dotnet", make_launcher(WITH_TOOLS, "dotnet", _CSHARP_DRIVER)),
     Sdk("typescript-node",
         make_launcher(WITH_TOOLS, "node", BUILD_ROOT / "drivers/node/driver.js"), **_TYPESCRIPT),
-    Sdk("typescript-chromium", make_browser_launcher(False), takes_authority=False, **_TYPESCRIPT),
-    Sdk("typescript-hidden-tab", make_browser_launcher(True), takes_authority=False, **_TYPESCRIPT),
+    Sdk("typescript-chromium", make_browser_launcher(False), **_BROWSER),
+    Sdk("typescript-hidden-tab", make_browser_launcher(True), **_BROWSER),
     Sdk("python", _PYTHON_LAUNCHER, is_exact=False),
     Sdk("python-websocket", _PYTHON_LAUNCHER, uses_websocket=True, is_exact=False),
 ]
