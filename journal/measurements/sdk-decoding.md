@@ -47,3 +47,14 @@ None of these was kept:
 | wasm with `-mbulk-memory`; the same | 0.280 | 0.263 |
 
 Both flags made locating 0.003 to 0.004 ms slower. The largest remaining step is to apply differences to the mirror in place, without a message for each version; by the profile that saves about 0.1 ms.
+
+## A later run of other SDKs
+
+One run each of 120 frames, beside other tests, was slower than the first table in every row. The cause was not investigated. `docs/sdks.md` has the worse figures.
+
+| SDK | empty frame | 256 updates | and located |
+|---|---|---|---|
+| C++ | 0.04 | 0.23 | 0.26 |
+| C#, Mono | 0.42 | 0.73 | 0.90 |
+| TypeScript, Node | 0.56 | 0.82 | 1.05 |
+| Python | 0.42 | 16.6 | 21.8 |
