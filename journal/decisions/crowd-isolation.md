@@ -76,6 +76,8 @@ second each way, and the CPU stayed full. An acknowledgement passes the three pr
 So the crowd pays for the bystanders' waits with three quarters of its deliveries. At 12%, single intervals delayed the recovery, so the rule now takes a moving average, and 13%: on a busy machine that average
 was at most 9% in the calm phases. It also requires 30% of the busy time, or a host that steals a quarter of the CPU would degrade a crowd that fits.
 
+With that rule, three runs at 16ea75fc had an `update_ack` p99 of 40, 28 and 25 ms, and nothing was degraded after the calm. They include the other changes up to that commit.
+
 **Wrong guess:** that late frames could confirm the contention. With acknowledgements of 200 ms, usually under 1% of the frames were 7 ms late.
 
 ## Landings

@@ -26,10 +26,11 @@ The ratio to 250 vessels is 2.3 and 1.4 in the last two runs. With later writes 
 | machine | 250 | 250, removed later | 40,000 | 40,000, removed later | ratios |
 |---|---|---|---|---|---|
 | quiet, 7 CPUs for each site, data in memory | 0.82 | 0.96 | 1.48 | 2.47 | 1.8, 2.6 |
+| the same at 16ea75fc | 0.75 | 0.98 | 1.74 | 2.48 | 2.3, 2.5 |
 | busy | | | 1.39 | 2.22 | |
 | busy, 2,400 landings without the first 300 | 0.96 | 0.91 | 1.54 | 1.21 | 1.6, 1.3 |
 
-Against 250 vessels without later writes, 2.47 ms is 3.0 times. By the last row, all that later writes add is the first reads of the store.
+Against 250 vessels without later writes, 2.47 and 2.48 ms are 3.0 and 3.3 times. By the last row, all that later writes add is the first reads of the store.
 
 ## The query
 
