@@ -21,7 +21,7 @@ from local_cluster import PROGRAM
 from paths import REPOSITORY
 
 MANIFEST_DIRECTORY = REPOSITORY / "packaging/kubernetes"
-SUBNET = "10.77.0"
+SUBNET = "10.64.0"
 # Of the name server, the load balancer and the test itself.
 BRIDGE_ADDRESS = f"{SUBNET}.1"
 GATEWAY_ADDRESSES = [f"{SUBNET}.{number}" for number in range(200, 208)]

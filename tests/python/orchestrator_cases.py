@@ -18,7 +18,7 @@ from subspace import Client, Options
 
 PLAYER_COUNT = 6
 # The source of the players' connections to the load balancer.
-PLAYER_ADDRESS = "10.77.0.2"
+PLAYER_ADDRESS = "10.64.0.2"
 GATEWAY_VARIABLES = {"SUBSPACE__LOG_LEVEL": "debug",
                      "SUBSPACE__CLIENT__PROXY_PROTOCOL_FROM": f'["{BRIDGE_ADDRESS}"]'}
 
