@@ -598,3 +598,17 @@ a history of the earlier request kinds that it refused before, except where the 
 | `vessel_reads_test`, `held_version_test` and the checker's fixture | New parameters; the same assertions. |
 
 The tightened `UnreachableVesselIsNotReportedAsAbsent` has had a second reader: it first waits for the vessel, and then requires what it had only allowed.
+
+## Definition batches, the bots and the sampler
+
+A reader who wrote none of them compared 724766dd with 975f0534. No check accepts a wrong answer that it refused before.
+
+| change | verdict |
+|---|---|
+| `DefinitionBatchCheck` replaces `check_definition_batch`. | Stricter. It keeps the checks of the hash, the order and the future, and also requires that the view held the version. |
+| Two tests of batches moved, and now begin with a landing. | Equal, with three new cases. The future definition is now a later change instead of a later launch. |
+| A bot repeats a failed update after 250 ms. | More load during an outage. `write_gap_ms` no longer includes that bot's idle time, so it is **not comparable** with figures from earlier bots. |
+| A bot flies on after an incomplete landing. | More load. The landing's meter is not involved. |
+| The sampler reads the peer traffic every 10 s and at the bounds of segments. | Equal without faults. A link that closes loses up to 10 s of its traffic instead of 1 s, so runs with faults **understate** it more. |
+| Bots share UDP sockets. | The same requests, but [cheaper for the gateways](../decisions/bot-sockets.md). Compare servers only at equal `--bots-per-udp-socket`. |
+| `make_small_options` and two cases of `failing_disk_test` turn the spill off. | Equal, as the earlier reader found: no assertion changed, and the 8 earlier seeds remain. A node that resumes from a spill is not covered by those two cases of readiness. |
