@@ -9,4 +9,5 @@ No message was lost. With the defaults, the channel must once have had over 6,00
 **Cause.** The limit is in the log, and the counts are soft state. The leader compares them only when a gateway reports a count. A gateway that fails or detaches
 reports nothing, and a new leader hears nothing of a channel without readers. By the code, the limit also stays while the remaining gateways' counts move by less than an eighth.
 
-**Status.** Open.
+**Fix.** The leader also compares them at each message of a limited channel, so the first one lifts the limit. A burst that is committed before the lift is still limited.
+In the same run, with one message a second earlier, all 20 passed. `RateLimitEndsAlthoughNoGatewayReportsTheLossOfItsReaders` fails without the fix.

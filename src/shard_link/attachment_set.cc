@@ -189,8 +189,12 @@ void AttachmentSet::on_account_changed(const Login& login, const Account& accoun
 
 void AttachmentSet::on_chat_message(const v1::ChatMessage& message) {
   const std::string channel_key = make_channel_key(message.channel());
-  const link::LeaderMessage link_message =
-      link::ChannelMessage{message, is_broadcast(message.channel())};
+  const bool has_many_readers = is_broadcast(message.channel());
+  if (!has_many_readers &&
+      shard_.get_chat().get_channel(message.channel()).max_messages_per_second != 0) {
+    channels_with_stale_limits_.push_back(message.channel());
+  }
+  const link::LeaderMessage link_message = link::ChannelMessage{message, has_many_readers};
   for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
     if (attachment->readers.contains(channel_key)) append_message(*attachment, link_message);
   }

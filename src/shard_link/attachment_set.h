@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "shard/shard.h"
 #include "shard_link/link_frame.h"
@@ -46,6 +47,11 @@ class AttachmentSet final : public ShardListener {
   size_t publish_population();
   // The senders whose messages have been redacted since the previous call.
   std::set<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
+  // The channels that have had a message since the previous call, under a rate limit for which they
+  // have too few readers. A gateway that fails does not report the loss of its readers.
+  std::vector<v1::Channel> take_channels_with_stale_limits() {
+    return std::exchange(channels_with_stale_limits_, {});
+  }
 
   // A frame with only the log time goes to a gateway with players about as often as a quiet shard
   // commits an entry, and to all gateways if `includes_idle_gateways`.
@@ -81,6 +87,7 @@ class AttachmentSet final : public ShardListener {
   // Since the population was published.
   std::vector<SubspaceId> departed_subspaces_;
   std::set<PlayerId> redacted_senders_;
+  std::vector<v1::Channel> channels_with_stale_limits_;
 };
 
 // Tells a gateway that the attachment named in `header` does not exist.

@@ -119,6 +119,9 @@ void ShardLeader::schedule_flush() {
     for (const PlayerId sender : attachments_.take_redacted_senders()) {
       queries_.announce_redactions(sender);
     }
+    for (const v1::Channel& channel : attachments_.take_channels_with_stale_limits()) {
+      propose_channel_limit(channel);
+    }
     attachments_.send_frames(false);
     mailbox_transport_.send_new_messages();
     proposals_.propose_queued_commands();

@@ -339,6 +339,32 @@ TEST_F(ShardLinkTest, ChannelIsABroadcastWithARateLimitWhileAllGatewaysTogetherH
   EXPECT_THAT(listener.calls.back(), testing::StartsWith("message"));
 }
 
+TEST_F(ShardLinkTest, RateLimitEndsAlthoughNoGatewayReportsTheLossOfItsReaders) {
+  const auto channel = parse_text<v1::Channel>("name: 'lobby'");
+  const auto message = parse_text("send_chat < channel < name: 'lobby' > text: 'hello' >");
+  const ShardId shard = get_shard(get_slot(channel), get_node(2).client.get_shard_count());
+  const auto sender = log_in(1);
+  RecordingChannel listener;
+  get_node(2).client.subscribe(channel, listener);
+  get_node(2).client.set_reader_count(channel, 8000);
+  simulation.run_for(1s);
+  EXPECT_FALSE(run(*sender, message).has_error());
+  simulation.run_for(1s);
+  EXPECT_EQ(listener.calls.back(), "broadcast 1");
+
+  // The former leader no longer handles the report, and the next one gets no subscription.
+  move_leader(shard, 3);
+  get_node(2).client.unsubscribe(channel);
+  simulation.run_for(1s);
+  EXPECT_FALSE(run(*sender, message).has_error());
+  simulation.run_for(1s);
+  sender->replies.clear();
+  for (int index = 0; index < 40; ++index) sender->submit(message);
+  simulation.run_for(1s);
+  EXPECT_EQ(sender->replies.size(), 40);
+  for (const auto& [request_id, reply] : sender->replies) EXPECT_FALSE(reply.has_error());
+}
+
 TEST_F(ShardLinkTest, DirectoryCountsPlayersOutsideWarpsAcrossFailover) {
   RecordingDirectory directory;
   get_node(3).client.set_directory_listener(&directory);
