@@ -14,7 +14,7 @@ INSTALL_OPTIMIZED_SERVER := \
 
 build: packages
 	cmake --preset release
-	cmake --build build/release -j $(JOBS) --target subspace-bench subspace-check
+	cmake --build build/release -j $(JOBS) --target subspace-bench subspace-check subspace_python
 	$(MAKE) --no-print-directory $(OPTIMIZED_SERVER)
 	install --compare -D -t build/release/bin $(OPTIMIZED_SERVER)
 
@@ -23,7 +23,8 @@ $(OPTIMIZED_SERVER): $(shell find $(SERVER_INPUTS))
 
 build-quick: packages
 	cmake --preset release
-	cmake --build build/release -j $(JOBS) --target subspace subspace-bench subspace-check
+	cmake --build build/release -j $(JOBS) --target subspace subspace-bench subspace-check \
+	  subspace_python
 	@$(INSTALL_OPTIMIZED_SERVER)
 
 demo: build-quick
@@ -31,7 +32,6 @@ demo: build-quick
 
 bench-history: build-quick
 	cmake --build build/release -j $(JOBS) --target subspace-age
-	clients/python/generate
 	PYTHONPATH=clients/python /usr/bin/python3 -u tools/growth/bench_history.py \
 	  --report build/history.json
 
@@ -53,12 +53,10 @@ build/kubernetes/bin/kube-apiserver:
 VESSEL_COUNT ?= 200000
 bench-requests: build
 	cmake --build build/release -j $(JOBS) --target subspace-requests
-	clients/python/generate
 	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/time_requests.py \
 	  --vessel-count $(VESSEL_COUNT)
 
 bench-landings: build
-	clients/python/generate
 	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/landing_cost.py
 
 package: build
@@ -69,7 +67,7 @@ packages:
 
 sdks: packages
 	scripts/install-packages scripts/sdk-packages.txt
-	scripts/with-sdk-tools scripts/build-sdks c csharp typescript
+	scripts/with-sdk-tools scripts/build-sdks c csharp python typescript
 
 play: build-quick
 	scripts/install-packages scripts/sdk-packages.txt
@@ -82,7 +80,11 @@ bench-sdks: build-quick sdks
 
 test: test-release test-sdks test-asan test-tsan lint
 
-test-sdks: build-quick sdks
+build/windows-python/python.exe:
+	rm -rf build/windows-python
+	micromamba create -q -y -p $(CURDIR)/build/windows-python --platform win-64 -c conda-forge python=3.11
+
+test-sdks: build-quick sdks build/windows-python/python.exe
 	scripts/with-sdk-tools tests/conformance/build-drivers
 	scripts/with-sdk-tools scripts/lint-sdks
 	/usr/bin/python3 -m pytest tests/conformance

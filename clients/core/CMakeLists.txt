@@ -7,7 +7,7 @@ set(generated ${CMAKE_CURRENT_BINARY_DIR}/generated)
 
 # Header-only libraries serve every target, but the rest of the system's headers must stay hidden.
 file(MAKE_DIRECTORY ${generated} ${CMAKE_CURRENT_BINARY_DIR}/libraries)
-foreach(library absl boost fmt)
+foreach(library absl boost fmt zstd.h)
   file(CREATE_LINK /usr/include/${library} ${CMAKE_CURRENT_BINARY_DIR}/libraries/${library} SYMBOLIC)
 endforeach()
 
@@ -35,7 +35,8 @@ set(shared_sources
   src/common/check.cc src/common/path_counter.cc src/common/timer.cc src/common/timer_queue.cc
   src/model/attributes.cc src/model/clock.cc src/model/version.cc src/model/version_difference.cc
   src/model/privacy.cc src/model/welcome.cc
-  src/orbit/conic.cc src/orbit/elementary.cc src/orbit/frames.cc src/orbit/frequency.cc
+  src/orbit/conic.cc src/orbit/elementary.cc src/orbit/elements.cc src/orbit/frames.cc
+  src/orbit/frequency.cc
   src/orbit/patched_conics.cc src/orbit/propagation.cc src/orbit/trajectory.cc)
 list(TRANSFORM shared_sources PREPEND ${root}/)
 file(GLOB own_sources CONFIGURE_DEPENDS *.cc)
@@ -83,3 +84,18 @@ target_sources(subspace_core PRIVATE ${own_sources} ${shared_sources})
 target_include_directories(subspace_core PRIVATE portable ${root}/clients/cpp)
 target_link_libraries(subspace_core PRIVATE subspace_portable_messages)
 target_compile_options(subspace_core PRIVATE ${options})
+
+if(CMAKE_CROSSCOMPILING)
+  # Debian has no libzstd for these targets. scripts/fetch-zstd-source gets its source package.
+  set(zstd ${root}/build/zstd-source/lib)
+  file(GLOB zstd_sources ${zstd}/decompress/*.c)
+  add_library(zstd_decoder STATIC ${zstd_sources} ${zstd}/common/entropy_common.c
+    ${zstd}/common/error_private.c ${zstd}/common/fse_decompress.c ${zstd}/common/xxhash.c
+    ${zstd}/common/zstd_common.c)
+  target_compile_definitions(zstd_decoder PRIVATE ZSTD_DISABLE_ASM ZSTD_TRACE=0 DYNAMIC_BMI2=0
+    ZSTD_NO_INLINE HUF_FORCE_DECOMPRESS_X1 ZSTD_FORCE_DECOMPRESS_SEQUENCES_SHORT)
+  target_compile_options(zstd_decoder PRIVATE -ffunction-sections -fdata-sections -O2)
+  target_link_libraries(subspace_core PRIVATE zstd_decoder)
+else()
+  target_link_libraries(subspace_core PRIVATE libzstd.a)
+endif()

@@ -8,7 +8,8 @@ namespace subspace {
 // Turns the listener's calls into the events of an Output.
 class EventRecorder final : public ClientListener {
  public:
-  explicit EventRecorder(core::Output& output) : output_(output) {}
+  EventRecorder(core::Output& output, bool reports_all_versions)
+      : output_(output), reports_all_versions_(reports_all_versions) {}
 
   void on_welcome(const v1::Welcome& welcome) override { *add_event().mutable_welcome() = welcome; }
   void on_epoch_change() override { add_event().set_epoch_change(true); }
@@ -28,7 +29,7 @@ class EventRecorder final : public ClientListener {
     if (update.has_degradation()) *event.mutable_degradation() = update.degradation();
     *event.mutable_left_vessel_ids() = update.left_vessel_ids();
     for (const v1::VesselVersion& version : update.versions()) {
-      if (version.has_attributes()) *event.add_versions() = version;
+      if (reports_all_versions_ || version.has_attributes()) *event.add_versions() = version;
     }
   }
   void on_tracked_version(const v1::VesselVersion& version) override {
@@ -54,7 +55,9 @@ class EventRecorder final : public ClientListener {
   void on_close(const v1::Error& error) override { *add_event().mutable_close() = error; }
 
   void on_reply(uint32_t tag, const v1::Reply& reply) {
-    (*add_event().mutable_reply() = reply).set_request_id(tag);
+    core::Event& event = add_event();
+    event.set_request_id(reply.request_id());
+    (*event.mutable_reply() = reply).set_request_id(tag);
   }
   void on_token_request() { add_event().set_token_request(true); }
 
@@ -62,6 +65,7 @@ class EventRecorder final : public ClientListener {
   core::Event& add_event() { return *output_.add_events(); }
 
   core::Output& output_;
+  const bool reports_all_versions_;
 };
 
 }  // namespace subspace

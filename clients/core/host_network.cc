@@ -23,7 +23,8 @@ class HostNetwork::HostConnection final : public Connection {
   void send(std::string_view frame) override {
     if (!is_open) return queued_frames.push_back(std::string(frame));
     std::string& bytes = *network_.add_command(id_).mutable_write();
-    if (!network_.is_websocket()) append_big_endian(bytes, static_cast<uint32_t>(frame.size()));
+    if (!network_.has_delimited_frames_)
+      append_big_endian(bytes, static_cast<uint32_t>(frame.size()));
     bytes.append(frame);
   }
   size_t get_queued_bytes() const override { return 0; }
@@ -60,6 +61,10 @@ void HostNetwork::report_open(uint32_t connection_id) {
   }
 }
 
+void HostNetwork::report_progress(uint32_t connection_id) {
+  if (HostConnection* connection = find_connection(connection_id)) ++connection->received_bytes;
+}
+
 void HostNetwork::report_close(uint32_t connection_id, std::string_view reason) {
   if (HostConnection* connection = find_connection(connection_id)) {
     connection->handler->on_close(absl::UnavailableError(reason));
@@ -70,7 +75,7 @@ void HostNetwork::receive_bytes(uint32_t connection_id, std::string_view bytes) 
   HostConnection* connection = find_connection(connection_id);
   if (connection == nullptr) return;
   connection->received_bytes += bytes.size();
-  if (is_websocket()) return connection->handler->on_frame(bytes);
+  if (has_delimited_frames_) return connection->handler->on_frame(bytes);
 
   // As a local, the buffer outlives a frame that ends the connection.
   std::string buffer = std::move(connection->partial_frame.append(bytes));

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "host_options.h"
 #include "net/network.h"
 #include "subspace/core/core.pb.h"
 
@@ -11,15 +12,19 @@ namespace subspace {
 // A Network that sends commands to the host's transport, and takes the host's reports.
 class HostNetwork final : public Network {
  public:
-  // `scheme` is prefixed to each address. Commands are appended to `output`.
-  HostNetwork(std::string scheme, core::Output& output)
-      : scheme_(std::move(scheme)), output_(output) {}
+  // Commands are appended to `output`.
+  HostNetwork(const HostOptions& options, core::Output& output)
+      : url_prefix_(options.scheme.empty() ? "" : options.scheme + "://"),
+        has_delimited_frames_(options.has_delimited_frames),
+        output_(output) {}
 
-  bool is_websocket() const { return scheme_.starts_with("ws"); }
-  std::string make_url(std::string_view address) const { return (scheme_ + "://").append(address); }
+  std::string make_url(std::string_view address) const {
+    return url_prefix_ + std::string(address);
+  }
 
   // These ignore a connection that has been closed.
   void report_open(uint32_t connection_id);
+  void report_progress(uint32_t connection_id);
   void report_close(uint32_t connection_id, std::string_view reason);
   void receive_bytes(uint32_t connection_id, std::string_view bytes);
 
@@ -34,7 +39,8 @@ class HostNetwork final : public Network {
   HostConnection* find_connection(uint32_t connection_id) const;
   core::Command& add_command(uint32_t connection_id);
 
-  const std::string scheme_;
+  const std::string url_prefix_;
+  const bool has_delimited_frames_;
   core::Output& output_;
   std::map<uint32_t, HostConnection*> connections_;
   uint32_t connection_count_ = 0;

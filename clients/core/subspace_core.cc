@@ -1,6 +1,7 @@
 #include "subspace_core.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/client.h"
 #include "client/definition_cache.h"
@@ -10,23 +11,26 @@
 #include "host_options.h"
 #include "model/reply.h"
 #include "model/version.h"
-#include "planned_flight.h"
+#include "orbit_queries.h"
+#include "traffic_recorder.h"
 #include "vessel_table.h"
 
 using namespace subspace;
 
 struct SubspaceClient {
   SubspaceClient(HostOptions options, double now_ms)
-      : loop(options.random_seed, now_ms),
-        network(options.scheme, output),
-        client(loop, network, add_token_refresh(options), &events) {
+      : events(output, options.reports_all_versions),
+        loop(options.random_seed, now_ms),
+        network(options, output),
+        client(loop, network, make_client_options(options), &events) {
     // A short string would lie unaligned within the object.
     result.reserve(sizeof(SubspaceVessel));
     if (options.refusal) client.close(*options.refusal);
   }
 
-  ClientOptions add_token_refresh(const HostOptions& options) {
+  ClientOptions make_client_options(const HostOptions& options) {
     ClientOptions client_options = options.client;
+    if (options.reports_traffic) client_options.observer = &traffic;
     if (options.can_refresh_token) {
       client_options.refresh_token = [this](TokenCallback on_token) {
         token_callbacks.push_back(std::move(on_token));
@@ -42,11 +46,19 @@ struct SubspaceClient {
     return result.size();
   }
 
+  template <std::ranges::range VesselIds>
+  uint32_t store_vessel_ids(const VesselIds& vessels) {
+    result.clear();
+    for (const VesselId vessel : vessels) portable::Fixed::append_value(result, vessel.value);
+    return result.size();
+  }
+
   core::Output output;
   std::string result;
-  EventRecorder events{output};
+  EventRecorder events;
   HostLoop loop;
   HostNetwork network;
+  TrafficRecorder traffic{output, network};
   // One for each unanswered token_request.
   std::deque<TokenCallback> token_callbacks;
   Client client;
@@ -61,6 +73,11 @@ std::string_view make_view(const void* bytes, uint32_t size) {
 
 UniverseTime clamp_time(int64_t time) {
   return std::clamp(UniverseTime(time), UniverseTime(), kMaxUniverseTime);
+}
+
+const ViewMirror::Versions& get_versions(const SubspaceClient& client, uint32_t set) {
+  const ViewMirror& view = client.client.get_view();
+  return set == SUBSPACE_TRACKED ? view.get_tracked_vessels() : view.get_vessels();
 }
 
 }  // namespace
@@ -85,6 +102,10 @@ uint32_t subspace_poll(SubspaceClient* client, double now_ms) {
 
 void subspace_report_open(SubspaceClient* client, uint32_t connection_id) {
   client->network.report_open(connection_id);
+}
+
+void subspace_report_progress(SubspaceClient* client, uint32_t connection_id) {
+  client->network.report_progress(connection_id);
 }
 
 void subspace_report_close(SubspaceClient* client, uint32_t connection_id, const char* reason,
@@ -148,12 +169,29 @@ uint32_t subspace_get_state(SubspaceClient* client, double now_ms) {
   if (view.get_cut_distance_m()) state.set_cut_distance_m(*view.get_cut_distance_m());
   if (view.get_degradation()) *state.mutable_degradation() = *view.get_degradation();
   state.set_is_fetching_definitions(client->definitions.is_fetching());
+  if (const auto& error = client->definitions.get_error())
+    *state.mutable_definitions_error() = *error;
   return client->store_result(state);
 }
 
 uint32_t subspace_find_vessel(SubspaceClient* client, uint64_t vessel_id) {
   const auto* version = client->client.get_view().find_newest_version(VesselId(vessel_id));
   return client->store_result(version ? *version : v1::VesselVersion::default_instance());
+}
+
+uint32_t subspace_find_vessel_in(SubspaceClient* client, uint32_t set, uint64_t vessel_id) {
+  const ViewMirror::Versions& versions = get_versions(*client, set);
+  const auto entry = versions.find(VesselId(vessel_id));
+  return client->store_result(entry != versions.end() ? entry->second
+                                                      : v1::VesselVersion::default_instance());
+}
+
+uint32_t subspace_list_vessels(SubspaceClient* client, uint32_t set) {
+  return client->store_vessel_ids(std::views::keys(get_versions(*client, set)));
+}
+
+uint32_t subspace_list_nearest_first(SubspaceClient* client, int64_t time) {
+  return client->store_vessel_ids(client->client.get_view().list_nearest_first(clamp_time(time)));
 }
 
 void subspace_fetch_definitions(SubspaceClient* client, double now_ms) {
@@ -206,4 +244,10 @@ uint32_t subspace_plan_flight(SubspaceClient* client, const void* flight, uint32
   return client->store_result(make_planned_flight(source.get_view().find_solar_system(),
                                                   source.get_settings().max_flight_plan_legs(),
                                                   make_view(flight, size)));
+}
+
+uint32_t subspace_query_orbit(const void* query, uint32_t size, void* result, uint32_t capacity) {
+  const std::string bytes = answer_orbit_query(make_view(query, size)).SerializeAsString();
+  if (bytes.size() <= capacity) bytes.copy(static_cast<char*>(result), capacity);
+  return bytes.size();
 }

@@ -29,6 +29,10 @@ typedef struct SubspaceClient SubspaceClient;
 #define SUBSPACE_IS_CRASHED 2u
 #define SUBSPACE_IS_LANDED 4u
 
+// The two sets of vessels that a client mirrors.
+#define SUBSPACE_VISIBLE 0u
+#define SUBSPACE_TRACKED 1u
+
 // The newest version of a vessel, at one time. It has 104 bytes on every target.
 typedef struct SubspaceVessel {
   uint64_t vessel_id;
@@ -63,10 +67,12 @@ SUBSPACE_API uint32_t subspace_poll(SubspaceClient* client, double now_ms);
 
 // The transport's handshakes are complete.
 SUBSPACE_API void subspace_report_open(SubspaceClient* client, uint32_t connection_id);
+// A part of a frame has arrived; see Options.host_delimits_frames. It needs no poll.
+SUBSPACE_API void subspace_report_progress(SubspaceClient* client, uint32_t connection_id);
 // The connection has failed or ended. `reason` is UTF-8.
 SUBSPACE_API void subspace_report_close(SubspaceClient* client, uint32_t connection_id,
                                         const char* reason, uint32_t size, double now_ms);
-// Any part of a stream, or one whole WebSocket message.
+// Any part of a stream, or one whole frame on WebSocket and with Options.host_delimits_frames.
 SUBSPACE_API void subspace_receive(SubspaceClient* client, uint32_t connection_id,
                                    const void* bytes, uint32_t size, double now_ms);
 
@@ -85,6 +91,16 @@ SUBSPACE_API uint32_t subspace_get_state(SubspaceClient* client, double now_ms);
 // Returns the size of the newest v1.VesselVersion of a visible or tracked vessel, with its
 // attributes. Zero if there is none.
 SUBSPACE_API uint32_t subspace_find_vessel(SubspaceClient* client, uint64_t vessel_id);
+// The same for the version in one `set`: SUBSPACE_VISIBLE or SUBSPACE_TRACKED.
+SUBSPACE_API uint32_t subspace_find_vessel_in(SubspaceClient* client, uint32_t set,
+                                              uint64_t vessel_id);
+
+// These two return the size of an array of vessel ids, each a uint64_t.
+
+// The vessels of `set`, by id.
+SUBSPACE_API uint32_t subspace_list_vessels(SubspaceClient* client, uint32_t set);
+// The vessels in view, by their distance from the focus at `time`.
+SUBSPACE_API uint32_t subspace_list_nearest_first(SubspaceClient* client, int64_t time);
 
 // Downloads the definitions that the view lacks, nearest vessel first, and evicts those that it no
 // longer needs. Call it after a landing and then about once a second; each call also retries failed
@@ -111,6 +127,11 @@ SUBSPACE_API uint32_t subspace_locate_version(SubspaceClient* client, const void
 // without burns does not need it: subspace_send() attaches its plan.
 SUBSPACE_API uint32_t subspace_plan_flight(SubspaceClient* client, const void* flight,
                                            uint32_t size);
+
+// Answers an OrbitQuery, without a client and on any thread. Returns the size of the OrbitResult,
+// which it has written to `result` unless that size exceeds `capacity`.
+SUBSPACE_API uint32_t subspace_query_orbit(const void* query, uint32_t size, void* result,
+                                           uint32_t capacity);
 
 #ifdef __cplusplus
 }

@@ -20,7 +20,8 @@ _VARINT_CODEC = ("Varint", "ulong")
 # Each kind of these converts to the whole.
 _REQUEST_MESSAGES = ("Request", "OperatorRequest")
 # Only the SDK itself uses these.
-_INTERNAL_MESSAGES = ("Options", "Command", "Event", "Output")
+_INTERNAL_MESSAGES = ("Options", "Command", "Event", "Output", "Traffic", "OrbitalElements",
+                      "OrbitState", "OrbitQuery", "OrbitResult")
 
 
 def get_type(field: Field) -> str:

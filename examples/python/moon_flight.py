@@ -4,7 +4,7 @@ import sys
 
 from subspace import Client, Location, SolarSystem, find_circularization_burn, plan_flight
 from subspace import messages as v1
-from subspace.kepler import cross, scale_vector
+from subspace.vectors import cross, scale_vector
 
 EARTH, MOON = 4, 5
 

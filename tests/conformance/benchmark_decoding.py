@@ -1,8 +1,10 @@
 """Prints the CPU time of each SDK for a frame in which all 256 vessels of its view have moved.
 
-A scripted node sends 20 frames a second. The time is that of the driver's whole process tree, with
-its sockets, runtime and garbage collection, less its time while no frame arrives. The last row is
-the control: Chromium receives the same frames without an SDK, and only counts them.
+A scripted node sends 20 frames a second. Each cell has two times, both less the time while no frame
+arrives. The first is that of the game's thread: the main thread of the driver, or in Chromium of
+the renderer, with its garbage collection and whatever I/O runs on it. The second is that of the
+whole process tree. The last row is the control: Chromium receives the same frames without an SDK,
+and only counts them.
 """
 
 import argparse
@@ -56,13 +58,28 @@ def generate_differences(generator):
     return records
 
 
-def measure_cpu_s(pid):
-    # The process's CPU clock, as from clock_getcpuclockid(). It includes threads that have ended.
-    total_s = time.clock_gettime(~pid << 3 | 2)
+def list_process_tree(pid):
+    pids = [pid]
     for task in Path(f"/proc/{pid}/task").glob("*"):
         with contextlib.suppress(OSError):
-            total_s += sum(map(measure_cpu_s, map(int, (task / "children").read_text().split())))
-    return total_s
+            for child in (task / "children").read_text().split():
+                pids += list_process_tree(int(child))
+    return pids
+
+
+def measure_cpu_s(root_pid, is_browser):
+    """Returns the time of the game's thread, and that of the process tree."""
+    thread_s = tree_s = 0
+    for pid in list_process_tree(root_pid):
+        directory = Path(f"/proc/{pid}")
+        with contextlib.suppress(OSError):
+            # The process's CPU clock, as from clock_getcpuclockid(). It includes ended threads.
+            tree_s += time.clock_gettime(~pid << 3 | 2)
+            if (b"--type=renderer" in (directory / "cmdline").read_bytes() if is_browser
+                    else pid == root_pid):
+                thread_s += int((directory / "schedstat").read_text().split()[0]) / 1e9
+    assert thread_s > 0
+    return thread_s, tree_s
 
 
 class MovingViewNode(ScriptedNode):
@@ -89,27 +106,32 @@ class MovingViewNode(ScriptedNode):
 class CpuMeter:
     """Sends a node's frames, and measures the process tree that receives them."""
 
-    def __init__(self, node, pid, wait_for_delivery):
+    def __init__(self, node, pid, is_browser, wait_for_delivery):
         self._node, self._pid, self._wait_for_delivery = node, pid, wait_for_delivery
-        self._idle_core_count = 0
+        self._is_browser = is_browser
+        self._idle_loads = []
 
-    async def measure_idle_load(self, startup_s):
+    async def measure_idle_load(self):
+        startup_s = BROWSER_STARTUP_S if self._is_browser else 0
         await self._node.send_frames(
             round(startup_s / IDLE_FRAME_INTERVAL_S), IDLE_FRAME_INTERVAL_S, False)
         for _ in range(WARMUP_FRAME_COUNT // 20):
-            await self._measure_load(20, 0)
-        cpu_s, time_s = await self._measure_load(5, IDLE_FRAME_INTERVAL_S, False)
-        self._idle_core_count = cpu_s / time_s
+            await self._measure_loads(20, 0)
+        self._idle_loads, _ = await self._measure_loads(5, IDLE_FRAME_INTERVAL_S, False)
 
     async def measure_frame_ms(self, frame_count, has_view):
-        cpu_s, time_s = await self._measure_load(frame_count, FRAME_INTERVAL_MS / 1000, has_view)
-        return (cpu_s - self._idle_core_count * time_s) * 1000 / frame_count
+        """Returns the time of the game's thread, and that of the process tree."""
+        loads, time_s = await self._measure_loads(frame_count, FRAME_INTERVAL_MS / 1000, has_view)
+        return [(load - idle_load) * time_s * 1000 / frame_count
+                for load, idle_load in zip(loads, self._idle_loads)]
 
-    async def _measure_load(self, *frames):
-        start_cpu_s, start_time = measure_cpu_s(self._pid), time.monotonic()
+    async def _measure_loads(self, *frames):
+        """Returns both loads in cores, and the elapsed seconds."""
+        starts_s, start_time = measure_cpu_s(self._pid, self._is_browser), time.monotonic()
         await self._node.send_frames(*frames)
         await self._wait_for_delivery()
-        return measure_cpu_s(self._pid) - start_cpu_s, time.monotonic() - start_time
+        ends_s, time_s = measure_cpu_s(self._pid, self._is_browser), time.monotonic() - start_time
+        return [(end_s - start_s) / time_s for start_s, end_s in zip(starts_s, ends_s)], time_s
 
 
 async def measure_sdk(sdk, welcome, frame_count):
@@ -120,10 +142,10 @@ async def measure_sdk(sdk, welcome, frame_count):
         return (await driver.get_state()).time == node.time
 
     async with Driver(sdk).run_process() as driver, node.accept_login(driver):
-        meter = CpuMeter(node, driver.pid, lambda: wait_until(has_caught_up))
+        meter = CpuMeter(node, driver.pid, sdk.runs_in_browser, lambda: wait_until(has_caught_up))
         await node.send_frame(node.landing)
         await driver.run_command("render", 1)
-        await meter.measure_idle_load(BROWSER_STARTUP_S if sdk.runs_in_browser else 0)
+        await meter.measure_idle_load()
         results = []
         for has_view, is_rendering in ((False, 0), (True, 0), (True, 1)):
             await driver.run_command("render", is_rendering)
@@ -145,8 +167,8 @@ async def measure_control(welcome, frame_count):
             browser.execute_script(CONTROL_SCRIPT, url, list(login))
             await node.receive_frame()
             # Each query through WebDriver would add to the browser's CPU time.
-            meter = CpuMeter(node, browser.service.process.pid, lambda: asyncio.sleep(0.05))
-            await meter.measure_idle_load(BROWSER_STARTUP_S)
+            meter = CpuMeter(node, browser.service.process.pid, True, lambda: asyncio.sleep(0.05))
+            await meter.measure_idle_load()
             start_count = browser.execute_script("return frameCount")
             results = [await meter.measure_frame_ms(frame_count, has_view)
                        for has_view in (False, True)]
@@ -166,7 +188,8 @@ async def fetch_welcome(cluster):
 
 
 def print_row(name, results):
-    print(f"| {name} |", *(f"{result:.2f} |" for result in results), flush=True)
+    print(f"| {name} |", *(f"{thread_ms:.2f} / {tree_ms:.2f} |" for thread_ms, tree_ms in results),
+          flush=True)
 
 
 async def main():

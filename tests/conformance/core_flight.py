@@ -39,7 +39,8 @@ def wait_until(predicate):
 
 class Host:
     def __init__(self, url, token):
-        options = core_pb2.Options(urls=[url], token=token, uses_only_given_urls=True,
+        options = core_pb2.Options(urls=[url], token=token, ignores_redirects=True,
+                                   ignores_advertised_addresses=True,
                                    random_seed=random.getrandbits(64)).SerializeToString()
         self.client = ctypes.c_void_p(core.subspace_create(options, len(options), get_time_ms()))
         self.sockets, self.replies, self.chat_messages = {}, [], []

@@ -78,9 +78,11 @@ def make_browser_launcher(is_hidden):
     return launch
 
 
-_PYTHON_LAUNCHER = make_launcher(
-    sys.executable, REPOSITORY / "tests/conformance/drivers/python_driver.py",
-    PYTHONPATH=str(REPOSITORY / "clients/python"))
+def make_python_launcher(*flags):
+    return make_launcher(sys.executable, REPOSITORY / "tests/conformance/drivers/python_driver.py",
+                         *flags, PYTHONPATH=str(REPOSITORY / "clients/python"))
+
+
 _TYPESCRIPT = {"uses_websocket": True, "controls_by_websocket": True}
 _BROWSER = {**_TYPESCRIPT, "takes_authority": False, "runs_in_browser": True}
 
@@ -94,6 +96,7 @@ SDKS = [
         make_launcher(WITH_TOOLS, "node", BUILD_ROOT / "drivers/node/driver.js"), **_TYPESCRIPT),
     Sdk("typescript-chromium", make_browser_launcher(False), **_BROWSER),
     Sdk("typescript-hidden-tab", make_browser_launcher(True), **_BROWSER),
-    Sdk("python", _PYTHON_LAUNCHER, is_exact=False),
-    Sdk("python-websocket", _PYTHON_LAUNCHER, uses_websocket=True, is_exact=False),
+    Sdk("python", make_python_launcher()),
+    Sdk("python-plain-updates", make_python_launcher("--plain-updates")),
+    Sdk("python-websocket", make_python_launcher(), uses_websocket=True),
 ]

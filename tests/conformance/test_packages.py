@@ -8,12 +8,15 @@ import subprocess
 import sys
 import tarfile
 
+import google.protobuf
+import pip
 import pytest
+import websockets
 
 from local_cluster import run_cluster
 from paths import REPOSITORY
 from proxy import Proxy
-from sdk_installation import install_cpp_sdk, install_python_sdk
+from sdk_installation import install_cpp_sdk, install_python_package
 from sdks import BUILD_ROOT, WITH_TOOLS
 
 PACKAGE_DIRECTORY = BUILD_ROOT / "sdks"
@@ -68,14 +71,35 @@ def install_core_package(directory):
     return [sys.executable, "-E", root / "core_flight.py"]
 
 
+def install_wheel(directory):
+    (package,) = PACKAGE_DIRECTORY.glob("subspace-*-manylinux*.whl")
+    return install_python_package(directory, package)
+
+
+def install_windows_wheel(directory):
+    """For Windows' Python under Wine. Debian's copies of the dependencies are pure Python there."""
+    for module in (google.protobuf, pip, websockets):
+        shutil.copytree(module.__path__[0], directory / module.__name__.replace(".", "/"))
+    python = ["env", f"PYTHONPATH={directory}", f"WINEPREFIX={directory}/wine", "WINEDEBUG=-all",
+              "WINEDLLOVERRIDES=mscoree,mshtml=", "wine", BUILD_ROOT / "windows-python/python.exe"]
+    (package,) = PACKAGE_DIRECTORY.glob("subspace-*-win_amd64.whl")
+    # Python under Wine does not start with a regular file as its output.
+    result = subprocess.run(
+        [*python, "-m", "pip", "install", "--no-index", "--no-deps", "-t", directory, package],
+        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert result.returncode == 0, result.stdout
+    return [*python, shutil.copy(REPOSITORY / "examples/python/first_flight.py", directory)]
+
+
 @pytest.mark.parametrize("install, url_prefix, address_key", [
     (install_npm_package, "ws://", "websocket_address"),
     (install_nuget_package, "tcp://", "client_address"),
     (install_unity_package, "tcp://", "client_address"),
     (install_core_package, "tcp://", "client_address"),
     (install_cpp_sdk, "", "client_address"),
-    (install_python_sdk, "", "client_address")],
-    ids=["npm", "nuget", "unity", "core", "cpp", "python"])
+    (install_wheel, "", "client_address"),
+    (install_windows_wheel, "", "client_address")],
+    ids=["npm", "nuget", "unity", "core", "cpp", "python", "python-windows"])
 async def test_first_flight_survives_a_kill(install, url_prefix, address_key, tmp_path):
     command = install(tmp_path)
     # Without redirects, both players stay on the first node that accepts them.
@@ -85,17 +109,17 @@ async def test_first_flight_survives_a_kill(install, url_prefix, address_key, tm
         proxy.round_trip_s = 0.1
         process = await asyncio.create_subprocess_exec(
             *command, f"{url_prefix}127.0.0.1:{proxy.port}", cluster.sign_player_token(),
-            cluster.sign_player_token(), stdout=subprocess.PIPE)
+            cluster.sign_player_token(), stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
             async with asyncio.timeout(120):
                 # Bob's view names the depot before he launches, docks, trades and chats.
                 while b"Depot" not in proxy.last_replies and process.returncode is None:
                     await asyncio.sleep(0.01)
-                assert process.returncode is None
+                assert process.returncode is None, await process.stderr.read()
                 os.kill(first_node["pid"], signal.SIGKILL)
                 proxy.target_address = second_node[address_key]
-                assert await process.stdout.read() == b"Bought 10 fuel\n"
-                assert await process.wait() == 0
+                output, errors = await process.communicate()
+                assert (output.splitlines(), process.returncode) == ([b"Bought 10 fuel"], 0), errors
         finally:
             proxy.close()
             if process.returncode is None:

@@ -23,8 +23,13 @@ def install_python_sdk(directory):
     # Installing regenerates files that concurrent tests import, so it runs on a copy.
     for source in ("clients/python", "proto", "src/orbit"):
         shutil.copytree(REPOSITORY / source, directory / source)
-    shutil.rmtree(directory / "clients/python/subspace/v1")
+    for package in ("core", "v1"):
+        shutil.rmtree(directory / "clients/python/subspace" / package)
+    return install_python_package(directory, directory / "clients/python")
+
+
+def install_python_package(directory, package):
     subprocess.check_call([sys.executable, "-m", "venv", "--system-site-packages", directory])
-    subprocess.check_call([directory / "bin/pip", "install", "--no-index", "--no-build-isolation",
-                           directory / "clients/python"])
+    subprocess.check_call(
+        [directory / "bin/pip", "install", "--no-index", "--no-build-isolation", package])
     return [directory / "bin/python", REPOSITORY / "examples/python/first_flight.py"]

@@ -136,7 +136,7 @@ async def test_redirect_hint_restores_subscriptions():
                                        redirect_address=cluster.addresses[1])
         await client.wait_until(lambda: client.address == f"tcp://{cluster.addresses[1]}")
         await client.stop_warp()
-        join, track, _ = cluster.sessions[1].requests
+        track, join, _ = cluster.sessions[1].requests
         assert cluster.sessions[1].login.focus.vessel_id == 9
         assert join.join_channel == v1.JoinChannel(channel=CHANNEL, after_sequence=6)
         assert track.track.vessel_ids == [4]

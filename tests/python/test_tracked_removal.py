@@ -5,7 +5,7 @@ import pytest
 from admin_api import DAY_MS, AdminApi, make_imported_vessel, wait_until
 from local_cluster import Endpoint, run_cluster
 from subspace import messages as v1
-from subspace.removal_detector import RemovalDetector
+from subspace.native import get_time_ms
 
 
 @pytest.fixture
@@ -14,12 +14,6 @@ def cluster():
               "replication.checkpoint_interval_s=1"]
     with run_cluster(False, [f"--set={value}" for value in config]) as running:
         yield running
-
-
-@pytest.mark.xfail(raises=TimeoutError, reason="only the client knows that the vessel has existed")
-async def test_tracked_vessel_ends_without_the_lookup_that_released_sdks_lack(cluster, monkeypatch):
-    monkeypatch.setattr(RemovalDetector, "start_connection", lambda self: None)
-    await test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconnection(cluster)
 
 
 async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconnection(cluster):
@@ -31,7 +25,9 @@ async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconn
         await player.track([int(vessel_id)])
         await player.wait_until(lambda: player.view.tracked_vessels)
         link, login_id = player._session.link, player.welcome.login_id
-        link.on_failure(link.active, v1.Error(code=v1.UNAVAILABLE))
+        (connection_id,) = link._connections
+        link.core.call_function("report_close", connection_id, b"", 0, get_time_ms())
+        link.poll()
         # These calls block the client's loop, so it stays disconnected.
         admin.call_operator("remove_vessel", vessel_id=vessel_id)
         wait_until(

@@ -14,6 +14,7 @@ void DefinitionCache::fetch_missing() {
       contents_by_hash_.insert(previous.extract(version.attributes().definition_hash()));
     }
   }
+  error_.reset();
   waiting_vessels_ = view.list_nearest_first(client_.get_time());
   fetch_next();
 }
@@ -35,19 +36,20 @@ void DefinitionCache::fetch_next() {
   if (waiting_vessels_.empty()) return;
   v1::Request request;
   v1::GetViewDefinitions& download = *request.mutable_get_view_definitions();
-  download.set_accepts_zstd(kAcceptsZstdDefinitions);
+  download.set_accepts_zstd(true);
   for (size_t index = 0; index < std::min(waiting_vessels_.size(), kMaxViewDefinitionCount);
        ++index)
     download.add_vessel_ids(waiting_vessels_[index].value);
   is_fetching_ = true;
-  client_.send_in_place(
-      request, tasks_.guard([this](const v1::Reply& reply) { accept_batch(reply.definitions()); }));
+  client_.send_in_place(request,
+                        tasks_.guard([this](const v1::Reply& reply) { accept_reply(reply); }));
 }
 
-void DefinitionCache::accept_batch(const v1::DefinitionBatch& batch) {
+void DefinitionCache::accept_reply(const v1::Reply& reply) {
   is_fetching_ = false;
+  if (reply.has_error()) error_ = reply.error();
   const size_t previous_count = contents_by_hash_.size();
-  for (const v1::Definition& definition : batch.definitions()) {
+  for (const v1::Definition& definition : reply.definitions().definitions()) {
     if (auto content = decode_definition(definition))
       contents_by_hash_.emplace(definition.hash(), *std::move(content));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ class DefinitionCache {
   // it after a landing and then about once a second; each call also retries failed downloads.
   void fetch_missing();
   bool is_fetching() const { return is_fetching_; }
+  // Set if a failed request has ended the downloads of the last fetch_missing().
+  const std::optional<v1::Error>& get_error() const { return error_; }
 
   // Null if the vessel is not in view, or its definition is empty or has not arrived. Valid until
   // the next fetch_missing().
@@ -25,7 +28,7 @@ class DefinitionCache {
 
  private:
   void fetch_next();
-  void accept_batch(const v1::DefinitionBatch& batch);
+  void accept_reply(const v1::Reply& reply);
 
   Client& client_;
   std::map<std::string, std::string> contents_by_hash_;
@@ -33,6 +36,7 @@ class DefinitionCache {
   std::vector<VesselId> waiting_vessels_;
   // One request at a time, so that states and replies queue behind at most one batch.
   bool is_fetching_ = false;
+  std::optional<v1::Error> error_;
   TaskScope tasks_;
 };
 

@@ -5,8 +5,6 @@
 
 namespace subspace {
 
-inline constexpr bool kAcceptsZstdDefinitions = true;
-
 // Returns the content, or nothing if it is malformed.
 inline std::optional<std::string> decode_definition(const v1::Definition& definition) {
   return decompress_definition_frame(definition.zstd_frame());

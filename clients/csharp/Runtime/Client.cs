@@ -49,7 +49,8 @@ namespace Subspace
                 Focus = options.Focus,
                 CanRefreshToken = options.RefreshToken != null,
                 AcceptsDegradedViews = options.AcceptsDegradedViews,
-                UsesOnlyGivenUrls = options.UsesOnlyGivenUrls,
+                IgnoresRedirects = options.UsesOnlyGivenUrls,
+                IgnoresAdvertisedAddresses = options.UsesOnlyGivenUrls,
                 RequestTimeoutMs = Convert.ToUInt32(options.RequestTimeout.TotalMilliseconds),
             };
             coreOptions.Urls.AddRange(options.Urls);

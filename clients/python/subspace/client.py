@@ -13,6 +13,7 @@ from .session import Session
 from .transport import normalize_address
 
 _LOGOUT_TIMEOUT_S = 2.0
+_NO_WELCOME_ERROR = v1.Error(code=v1.UNAVAILABLE, message="no node has sent a Welcome")
 
 
 class Client:
@@ -55,8 +56,7 @@ class Client:
     @property
     def address(self) -> str | None:
         """The URL of the current node, or None while not connected."""
-        connection = self._session.link.active
-        return connection.address if connection else None
+        return self._session.link.core.get_state().url or None
 
     @property
     def welcome(self) -> v1.Welcome:
@@ -76,7 +76,8 @@ class Client:
         try:
             await self.wait_until(lambda: self.address, self._request_timeout_s)
         except TimeoutError:
-            raise RequestError(self._session.link.last_error) from None
+            error = self._session.link.core.get_state().last_error
+            raise RequestError(error if error.code else _NO_WELCOME_ERROR) from None
         return self.welcome
 
     async def log_out(self) -> None:
@@ -85,7 +86,7 @@ class Client:
 
     def close(self) -> None:
         """Disconnects and fails the unanswered requests. The login lasts login_timeout_ms more."""
-        self._session.close(v1.Error())
+        self._session.close()
 
     def send(self, message: Message) -> asyncio.Future[v1.Reply]:
         """Queues a Request or any of its kinds, such as Dock or CreateAccounts.
@@ -103,13 +104,8 @@ class Client:
         self, predicate: Callable[[], object], timeout_s: float | None = 30.0
     ) -> None:
         """Raises TimeoutError after `timeout_s`, and RequestError if the client closes."""
-        self._session.start()
         async with asyncio.timeout(timeout_s):
-            while not predicate():
-                if self._session.closed_error:
-                    raise RequestError(self._session.closed_error)
-                self._session.changed.clear()
-                await self._session.changed.wait()
+            await self._session.wait_until(predicate)
 
     async def _choose_stamp(self, stamp: int | None) -> int:
         if not self.welcome.protocol_version:

@@ -23,7 +23,7 @@ class Listener:
         """With each Welcome, and after a warp or a sync."""
 
     def on_view_update(self, update: v1.ViewUpdate) -> None:
-        """Client.view already reflects `update`."""
+        """Client.view already reflects `update`. See also Options.reports_plain_updates."""
 
     def on_tracked_version(self, version: v1.VesselVersion) -> None:
         """Client.view already reflects `version`."""
@@ -57,7 +57,7 @@ class Observer:
         """`data` is an encoded ClientFrame."""
 
     def on_frame_received(self, number: int, frame: v1.ServerFrame, data: bytes) -> None:
-        """Before the client acts on `frame`, which is `data` with its differences decoded."""
+        """Before the listener learns of `frame`, which is `data` with its differences decoded."""
 
     def on_connection_close(self, number: int, reason: v1.Error) -> None:
         """The code is ERROR_CODE_UNSPECIFIED if nothing failed."""
@@ -73,6 +73,9 @@ class Options:
     focus: v1.Focus = field(default_factory=v1.Focus)
     listener: Listener = field(default_factory=Listener)
     observer: Observer = field(default_factory=Observer)
+    # If false, Listener.on_view_update gets only the versions that have attributes: new vessels and
+    # events. That halves the cost of a frame for a listener that overrides the method.
+    reports_plain_updates: bool = True
     # Receives updates as differences, in about a sixth of the bytes. The listener and the observer
     # get whole versions either way.
     accepts_differences: bool = True
@@ -82,7 +85,8 @@ class Options:
     # influence. An empty flight_plan exempts one state.
     plans_flights: bool = True
     # With both false the client connects only to its given addresses, as it must behind a load
-    # balancer. A WebSocket client always does, because nodes advertise only their TCP addresses.
+    # balancer. A WebSocket client always does, because nodes advertise only their TCP addresses,
+    # and so does a client whose addresses differ in their scheme.
     follows_redirects: bool = True
     uses_advertised_addresses: bool = True
     # How long a request is retried. At most half of Settings.request_retention_ms is used.

@@ -10,8 +10,9 @@ import websockets
 from websockets.exceptions import WebSocketException
 
 from .dialer import open_socket
-from .protocol import MAX_SERVER_FRAME_BYTES
 
+# As proto/subspace/v1/frame.proto states.
+MAX_SERVER_FRAME_BYTES = 16 << 20
 TRANSPORT_ERRORS = (OSError, EOFError, WebSocketException)
 
 
@@ -34,7 +35,7 @@ def normalize_address(address: str, default_scheme: str) -> str:
     if not parts.hostname or not (is_stream or is_websocket(url)):
         raise ValueError(
             f"address {address!r} is not host:port, tls://host:port, or a ws:// or wss:// URL")
-    return url
+    return f"{parts.scheme}://{parts.netloc}" if is_stream else url
 
 
 def is_websocket(url: str) -> bool:

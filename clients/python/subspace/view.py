@@ -1,116 +1,100 @@
-"""The player's view and tracked vessels, rebuilt from server frames."""
+"""The player's view and tracked vessels, which the core mirrors."""
 
-import math
-from collections.abc import Iterable
+import struct
+from collections.abc import Callable, Iterator, Mapping
 
 from . import messages as v1
+from .link import CoreLink
+from .native import TRACKED, VISIBLE
 from .orbit import Location, SolarSystem, load_solar_system
 
-_EMPTY_STATUSES = (v1.VIEW_STATUS_SUSPENDED, v1.VIEW_STATUS_NO_FOCUS)
+# Of a SubspaceVessel: vessel_id, position_m, velocity_m_s, body_id and flags.
+_VESSEL_LAYOUT = struct.Struct("<Q32x6dII8x")
+_COUNT_BYTES = 8
+_IS_LOCATED, _IS_CRASHED = 1, 2
+
+
+class VersionTable(Mapping[int, v1.VesselVersion]):
+    """A read-only mapping from vessel ids, in ascending order. Each lookup decodes a copy."""
+
+    def __init__(self, link: CoreLink, vessel_set: int) -> None:
+        self._link, self._vessel_set = link, vessel_set
+
+    def __getitem__(self, vessel_id: int) -> v1.VesselVersion:
+        if isinstance(vessel_id, int) and 0 <= vessel_id < 1 << 64:
+            if data := self._link.core.read_result("find_vessel_in", self._vessel_set, vessel_id):
+                return v1.VesselVersion.FromString(data)
+        raise KeyError(vessel_id)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._list_ids())
+
+    def __len__(self) -> int:
+        return len(self._list_ids())
+
+    def __repr__(self) -> str:
+        return repr(self.copy())
+
+    def copy(self) -> dict[int, v1.VesselVersion]:
+        return dict(self)
+
+    def _list_ids(self) -> memoryview:
+        return memoryview(self._link.core.read_result("list_vessels", self._vessel_set)).cast("Q")
 
 
 class ViewMirror:
     """Every version in it has its attributes."""
 
-    def __init__(self) -> None:
-        # Across a reconnection the view is incomplete, and keeps its vessels until it lands again.
-        self.status = v1.VIEW_STATUS_INCOMPLETE
-        self.cut_distance_m: int | None = None
-        # Set while the view is coarser because of overload; see Options.accepts_degraded_views.
-        self.degradation: v1.ViewDegradation | None = None
+    def __init__(self, link: CoreLink, get_bodies_toml: Callable[[], str]) -> None:
         self.landing_count = 0
         # Of the newest landing.
         self.focus = v1.Focus()
-        self.vessels: dict[int, v1.VesselVersion] = {}
+        self.vessels = VersionTable(link, VISIBLE)
         # The newest version of each tracked vessel, which may be its removal.
-        self.tracked_vessels: dict[int, v1.VesselVersion] = {}
-        self._welcome = v1.Welcome()
+        self.tracked_vessels = VersionTable(link, TRACKED)
+        self._link, self._get_bodies_toml = link, get_bodies_toml
+
+    @property
+    def status(self) -> int:
+        """Across a reconnection the view is incomplete, and keeps its vessels until it lands."""
+        return self._link.core.get_state().view_status
 
     @property
     def is_complete(self) -> bool:
         return self.status == v1.VIEW_STATUS_COMPLETE
 
     @property
+    def cut_distance_m(self) -> int | None:
+        state = self._link.core.get_state()
+        return state.cut_distance_m if state.HasField("cut_distance_m") else None
+
+    @property
+    def degradation(self) -> v1.ViewDegradation | None:
+        """Set while the view is coarser because of overload; see Options.accepts_degraded_views."""
+        state = self._link.core.get_state()
+        return state.degradation if state.HasField("degradation") else None
+
+    @property
     def solar_system(self) -> SolarSystem:
-        return load_solar_system(self._welcome.settings.bodies_toml)
+        return load_solar_system(self._get_bodies_toml())
 
     def locate_vessel(self, vessel_id: int, time: int) -> Location | None:
         """None if the vessel is unknown, removed, or docked to an unknown host."""
-        version = self._find_newest_version(vessel_id)
-        if version and version.attributes.host_id:
-            version = self._find_newest_version(version.attributes.host_id)
-        if version is None or version.write_kind == v1.WRITE_KIND_REMOVE:
-            return None
-        return self.solar_system.locate_version(version, time)
+        table = self._link.core.read_result("locate_vessel", vessel_id, int(time))
+        return _decode_locations(table).get(vessel_id)
+
+    def locate_vessels(self, time: int) -> dict[int, Location]:
+        """locate_vessel() for each vessel in view that has a location, in one call of the core."""
+        return _decode_locations(self._link.core.read_result("locate_vessels", int(time)))
 
     def list_nearest_first(self, time: int) -> list[int]:
         """The ids of the vessels in view, by their distance from the focus at `time`."""
-        centre = self._locate_focus(time)
-
-        def get_distance(vessel_id: int) -> float:
-            location = self.locate_vessel(vessel_id, time)
-            if centre is None or location is None:
-                return math.inf
-            location = self.solar_system.convert_to_frame(location, centre.body_id, time)
-            return math.dist(centre.position, location.position)
-
-        return sorted(self.vessels, key=get_distance)
-
-    def apply_frame(self, frame: v1.ServerFrame) -> None:
-        if frame.HasField("welcome"):
-            self.mark_incomplete()
-            if frame.welcome.epoch != self._welcome.epoch:
-                self.vessels, self.tracked_vessels = {}, {}
-            self._welcome = frame.welcome
-        if frame.HasField("view"):
-            self._apply_update(frame.view)
-        for version in frame.tracked_versions:
-            self.tracked_vessels[version.vessel_id] = copy_version(version)
-
-    def mark_incomplete(self) -> None:
-        self.status = v1.VIEW_STATUS_INCOMPLETE
-
-    def retain_tracked_vessels(self, vessel_ids: Iterable[int]) -> None:
-        for vessel_id in self.tracked_vessels.keys() - vessel_ids:
-            del self.tracked_vessels[vessel_id]
-
-    def _apply_update(self, update: v1.ViewUpdate) -> None:
-        self.status = update.status
-        self.cut_distance_m = update.cut_distance_m if update.HasField("cut_distance_m") else None
-        self.degradation = update.degradation if update.HasField("degradation") else None
-        previous = self.vessels
-        if clears_view(update):
-            self.vessels = {}
-        if update.is_landing:
-            self.landing_count += 1
-            self.focus = update.focus
-        for version in map(copy_version, update.versions):
-            if not version.HasField("attributes") and version.vessel_id in previous:
-                version.attributes.CopyFrom(previous[version.vessel_id].attributes)
-            self.vessels[version.vessel_id] = version
-        for vessel_id in update.left_vessel_ids:
-            self.vessels.pop(vessel_id, None)
-
-    def _find_newest_version(self, vessel_id: int) -> v1.VesselVersion | None:
-        versions = [table[vessel_id] for table in (self.vessels, self.tracked_vessels)
-                    if vessel_id in table]
-        return max(versions, key=lambda version: version.sequence) if versions else None
-
-    def _locate_focus(self, time: int) -> Location | None:
-        if not self.focus.HasField("surface_point"):
-            return self.locate_vessel(self.focus.vessel_id, time)
-        point = self.focus.surface_point
-        motion = v1.Motion(body_id=point.body_id, is_landed=True,
-                           x_mm=point.x_mm, y_mm=point.y_mm, z_mm=point.z_mm)
-        return self.solar_system.locate(motion, time, time)
+        vessel_ids = self._link.core.read_result("list_nearest_first", int(time))
+        return memoryview(vessel_ids).cast("Q").tolist()
 
 
-def clears_view(update: v1.ViewUpdate) -> bool:
-    return update.is_landing or update.status in _EMPTY_STATUSES
-
-
-def copy_version(version: v1.VesselVersion) -> v1.VesselVersion:
-    """A reference into a frame would keep the whole frame in memory."""
-    copy = v1.VesselVersion()
-    copy.CopyFrom(version)
-    return copy
+def _decode_locations(table: bytes) -> dict[int, Location]:
+    end = _COUNT_BYTES + int.from_bytes(table[:_COUNT_BYTES], "little") * _VESSEL_LAYOUT.size
+    return {vessel_id: Location(body_id, (x, y, z), (vx, vy, vz), flags & _IS_CRASHED != 0)
+            for vessel_id, x, y, z, vx, vy, vz, body_id, flags
+            in _VESSEL_LAYOUT.iter_unpack(table[_COUNT_BYTES:end]) if flags & _IS_LOCATED}

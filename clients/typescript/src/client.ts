@@ -40,7 +40,7 @@ export interface ClientOptions {
 /** The argument of each event's listeners. proto/subspace/core/core.proto describes the events. */
 export type ClientEvents = {
   [
-    Kind in Event["kind"] as Exclude<Kind["case"], "reply" | "tokenRequest" | undefined>
+    Kind in Event["kind"] as Exclude<Kind["case"], "reply" | "tokenRequest" | "traffic" | undefined>
   ]: Kind["value"];
 };
 

@@ -45,7 +45,9 @@ await test("the definition cache follows the view", async () => {
   const client = await Client.connect(options);
   const motion = makeMotion({ bodyId: 4, position: [8e6, 0, 0], velocity: [0, 7059, 0] });
   // Two of these exceed the size of one batch.
-  const makeDefinition = () => new Uint8Array(randomBytes(300_000));
+  // Repeated hexadecimal text has both matches and entropy-coded literals in zstd.
+  const makeDefinition = () =>
+    new TextEncoder().encode(randomBytes(50_000).toString("hex").repeat(3));
   const shared = makeDefinition();
   const definitions = [shared, shared, makeDefinition(), undefined];
   const vesselIds: bigint[] = [];

@@ -36,7 +36,7 @@ class Driver(Listener):
     def on_view_update(self, update):
         time, view = self.client.clock.estimate_time(), self.client.view
         if self.is_rendering:
-            self.located_count += sum(bool(view.locate_vessel(key, time)) for key in view.vessels)
+            self.located_count += len(view.locate_vessels(time))
 
     async def refresh_token(self):
         self.token = asyncio.Future()
@@ -55,6 +55,7 @@ class Driver(Listener):
         self.client = Client(urls, bytes.fromhex(token[1:]).decode(), Options(
             listener=self, refresh_token=self.refresh_token, follows_redirects=follows,
             uses_advertised_addresses=follows,
+            reports_plain_updates="--plain-updates" in sys.argv,
             ssl_context=ssl.create_default_context(cadata=pem) if pem else None))
         self.login = asyncio.gather(self.client.log_in(), return_exceptions=True)
 
@@ -102,4 +103,4 @@ async def main(port):
         driver.run_command(*line.decode().split())
 
 
-asyncio.run(main(int(sys.argv[1])))
+asyncio.run(main(int(sys.argv[-1])))

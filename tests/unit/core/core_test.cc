@@ -213,5 +213,38 @@ TEST_F(CoreTest, OnlyAWebSocketDownloadExtendsTheSilenceTimeout) {
   }
 }
 
+TEST(OrbitQueryTest, RandomQueriesGetAResultOrAnError) {
+  std::mt19937_64 random(1);
+  int answer_count = 0;
+  for (int index = 0; index < 5000; ++index) {
+    core::OrbitQuery query;
+    fill_randomly(query, random);
+    query.set_max_leg_count(query.max_leg_count() % 9);
+    query.set_body_id(query.body_id() % 20);
+    query.clear_system();
+    append_bodies(SolarSystem::get_built_in(), *query.mutable_system());
+    if (index % 2 == 0) {
+      v1::Body& body = *query.mutable_system()->mutable_bodies(kEarth.value - 1);
+      fill_randomly(body, random);
+      body.set_body_id(kEarth.value);
+      body.mutable_orbit()->set_body_id(kSun.value);
+    }
+    if (query.has_locate()) query.mutable_locate()->mutable_motion()->set_body_id(kEarth.value);
+    if (query.has_plan_flight()) query.mutable_plan_flight()->mutable_motion()->set_body_id(1);
+    if (query.has_convert_to_frame()) query.mutable_convert_to_frame()->set_body_id(kMoon.value);
+    if (query.has_convert_elements()) query.mutable_convert_elements()->set_parent_id(kEarth.value);
+    std::string bytes = query.SerializeAsString();
+    if (index % 5 == 0) bytes.resize(random() % bytes.size());
+
+    std::string output(subspace_query_orbit(bytes.data(), bytes.size(), nullptr, 0), '\0');
+    ASSERT_EQ(subspace_query_orbit(bytes.data(), bytes.size(), output.data(), output.size()),
+              output.size());
+    core::OrbitResult result;
+    ASSERT_TRUE(result.ParseFromString(output));
+    answer_count += !result.has_error();
+  }
+  EXPECT_GT(answer_count, 50);
+}
+
 }  // namespace
 }  // namespace subspace

@@ -123,6 +123,8 @@ internal static class BindingTests
         Await(client, client.LogInAsync());
         var definition = new byte[300_000];
         new Random(1).NextBytes(definition);
+        // With four bits in each byte, zstd compresses it.
+        for (int index = 0; index < definition.Length; ++index) definition[index] &= 15;
         var orbit = new Location(4, new Vector3d(9e6, 0, 0), new Vector3d(0, 6655, 0));
         var vessel = new NewVessel { State = new VesselState { Motion = orbit.ToMotion() }, Definition = definition };
         Task<Reply> launch = client.SendAsync(new Launch { Stamp = client.GetStamp(), Vessel = vessel });

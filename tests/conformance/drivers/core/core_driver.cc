@@ -87,7 +87,8 @@ class Driver {
     subspace_destroy(client_);
     core::Options options;
     options.set_token(decode_hex(words[2]));
-    options.set_uses_only_given_urls(words[3] == "1");
+    options.set_ignores_redirects(words[3] == "1");
+    options.set_ignores_advertised_addresses(words[3] == "1");
     options.set_can_refresh_token(true);
     options.set_random_seed(std::chrono::system_clock::now().time_since_epoch().count());
     for (const std::string& url : std::span(words).subspan(5)) options.add_urls(url);

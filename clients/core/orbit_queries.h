@@ -11,4 +11,6 @@ namespace subspace {
 core::PlannedFlight make_planned_flight(const SolarSystem* system, uint32_t max_leg_count,
                                         std::string_view encoded_flight);
 
+core::OrbitResult answer_orbit_query(std::string_view encoded_query);
+
 }  // namespace subspace

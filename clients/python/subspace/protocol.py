@@ -1,7 +1,0 @@
-"""The constants that proto/subspace/v1 states in its comments."""
-
-PROTOCOL_VERSION = 1
-MAX_CLIENT_FRAME_BYTES = 8 << 20
-MAX_SERVER_FRAME_BYTES = 16 << 20
-CLIENT_KEEPALIVE_INTERVAL_S = 3.0
-SERVER_KEEPALIVE_INTERVAL_S = 1.0
