@@ -284,8 +284,11 @@ ThreadPool& EpollLoop::get_background_thread(size_t thread_index) {
   auto& thread = main_loop_->background_threads_.at(thread_index);
   if (thread == nullptr) {
     const bool is_for_reads = thread_index == get_thread_index(BackgroundQueue::kRead);
+    // A loop waits for the log. All other work yields to the loops.
+    const bool is_for_log = thread_index == get_thread_index(BackgroundQueue::kLog);
     thread = std::make_unique<ThreadPool>(kThreadNames[thread_index],
-                                          is_for_reads ? query_worker_count_ : 1);
+                                          is_for_reads ? query_worker_count_ : 1,
+                                          is_for_log ? +[] {} : lower_thread_priority);
   }
   return *thread;
 }

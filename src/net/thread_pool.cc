@@ -11,12 +11,15 @@
 
 namespace subspace {
 
-ThreadPool::ThreadPool(const char* name, size_t thread_count)
+ThreadPool::ThreadPool(const char* name, size_t thread_count, void (*initialize_thread)())
     : max_low_priority_count_(std::max<size_t>(thread_count, 2) - 1), workers_(thread_count) {
   SUBSPACE_CHECK(thread_count > 0);
   const SignalBlock block;
   for (Worker& worker : workers_) {
-    worker.thread = std::thread([this, &worker] { run_jobs(worker); });
+    worker.thread = std::thread([this, &worker, initialize_thread] {
+      initialize_thread();
+      run_jobs(worker);
+    });
     pthread_setname_np(worker.thread.native_handle(), name);
     SUBSPACE_CHECK(pthread_getcpuclockid(worker.thread.native_handle(), &worker.cpu_clock) == 0);
   }

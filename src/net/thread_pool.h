@@ -19,8 +19,9 @@ enum class JobPriority : uint8_t { kHigh, kLow };
 // destructor finishes the queue.
 class ThreadPool {
  public:
-  // `name` has at most 15 characters.
-  explicit ThreadPool(const char* name, size_t thread_count = 1);
+  // `name` has at most 15 characters. Each thread first calls `initialize_thread`.
+  explicit ThreadPool(
+      const char* name, size_t thread_count = 1, void (*initialize_thread)() = [] {});
   ~ThreadPool();
 
   void submit(Task job, JobPriority priority = JobPriority::kHigh);

@@ -32,7 +32,6 @@ class ExtentHooks : public extent_hooks_t {
 
  private:
   [[noreturn]] void maintain_region() {
-    lower_thread_priority();
     for (uint64_t round = 1;; ++round) {
       region_->prefault_pages();
       if (round % (HugePageRegion::kReleaseDelay / kMaintenanceInterval) == 0)
@@ -75,7 +74,7 @@ class ExtentHooks : public extent_hooks_t {
   }
 
   std::unique_ptr<HugePageRegion> region_;
-  ThreadPool thread_{"heap"};
+  ThreadPool thread_{"heap", 1, lower_thread_priority};
 };
 
 }  // namespace

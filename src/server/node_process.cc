@@ -13,6 +13,7 @@
 
 #include "admin/admin_routes.h"
 #include "net/datagram_network.h"
+#include "net/descriptor_limit.h"
 #include "net/epoll_loop.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
@@ -41,8 +42,9 @@ constexpr Duration kExitLogTimeout = 100ms;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 1min;
-// A log write preempts an event loop, and both preempt a checkpoint or a compaction.
+// A thread preempts those of the later lines. A relay shares the CPUs of the gateway loops.
 constexpr Duration kLogTimeSlice = 100us;
+constexpr Duration kRelayTimeSlice = 200us;
 constexpr Duration kLoopTimeSlice = 400us;
 constexpr Duration kBackgroundTimeSlice = 500us;
 constexpr Duration kStartupCheckInterval = 250ms;
@@ -72,14 +74,10 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
   std::signal(SIGPIPE, SIG_IGN);
   ::umask(S_IRWXG | S_IRWXO);
 
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-  if (limit.rlim_cur < kMinDescriptorLimit) {
+  if (const uint64_t limit = raise_descriptor_limit(); limit < kMinDescriptorLimit) {
     return absl::FailedPreconditionError(fmt::format(
         "the descriptor limit {} is below the minimum of {}; client.max_connections {} needs {}",
-        limit.rlim_cur, kMinDescriptorLimit, config.node.gateway.max_connections,
+        limit, kMinDescriptorLimit, config.node.gateway.max_connections,
         config.node.gateway.max_connections + kReservedDescriptors));
   }
 
@@ -180,9 +178,6 @@ class NodeProcess final : private DescriptorHandler {
   Status schedule_threads() {
     loop_.run_in_background(
         BackgroundQueue::kLog, [] { set_thread_time_slice(kLogTimeSlice); }, nullptr);
-    for (const BackgroundQueue queue : {BackgroundQueue::kStore, BackgroundQueue::kMaintenance}) {
-      loop_.run_in_background(queue, [] { lower_thread_priority(); }, nullptr);
-    }
     const bool is_pinned = config_.loop_cpu_index >= 0;
     const bool is_relay = config_.is_gateway_only && layout_.gateway_loop_count > 0;
     if (is_pinned && !is_relay)
@@ -192,6 +187,7 @@ class NodeProcess final : private DescriptorHandler {
     loop_threads_.start_threads([&](size_t index) {
       return is_pinned ? std::vector{choose_loop_cpu(config_, cpus_, index + !is_relay)} : cpus_;
     });
+    if (is_relay) set_thread_time_slice(kRelayTimeSlice);
     log_info("{} scene loops and {} gateway loops beside the main loop", layout_.scene_loop_count,
              layout_.gateway_loop_count);
     return absl::OkStatus();

@@ -2,7 +2,6 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -11,6 +10,8 @@
 
 #include <fmt/core.h>
 
+#include "net/descriptor_limit.h"
+
 namespace subspace::bench {
 namespace {
 
@@ -18,10 +19,7 @@ Status prepare_worker_process(const std::vector<int>& cpus) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   // An inherited socket would keep a proxied link open after the proxy has closed it.
   ::closefrom(STDERR_FILENO + 1);
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  raise_descriptor_limit();
 
   cpu_set_t cpu_set;
   CPU_ZERO(&cpu_set);
