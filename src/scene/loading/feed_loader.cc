@@ -73,7 +73,7 @@ bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
 void FeedLoader::add_fetch(const internal::Fetch& fetch) {
   const VesselId vessel(fetch.vessel_id());
   const Member* member = members_.find_member(vessel);
-  Backlog& backlog = fetch.is_for_degraded_view() ? large_backlog_ : small_backlog_;
+  Backlog& backlog = fetch.has_low_priority() ? large_backlog_ : small_backlog_;
   backlog.fetches.push_item(
       member != nullptr ? member->get_size_class() : 0,
       {vessel, {UniverseTime(fetch.start_time()), UniverseTime(fetch.end_time())}});
@@ -204,6 +204,10 @@ bool FeedLoader::run_contact_step(Backlog& backlog) {
 }
 
 bool FeedLoader::run_fetch_step(Backlog& backlog) {
+  // A fetch has several times the versions of a contact, and those of this backlog are seldom due.
+  if (&backlog == &large_backlog_ && !backlog.contacts.is_empty() &&
+      reader_.get_unfinished_fetch_count() >= kFetchesPerStep)
+    return false;
   size_t count = 0;
   for (; count < kFetchesPerStep && !backlog.fetches.is_empty() &&
          output_.has_credit(Lane::kLoads) && reader_.has_capacity(RunCause::kFetch);

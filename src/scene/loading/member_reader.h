@@ -26,6 +26,7 @@ class MemberReader {
   // Bounds the results that await credit, and how long a read waits in the background queue.
   // Contacts and fetches each have their own capacity.
   bool has_capacity(RunCause cause) const;
+  size_t get_unfinished_fetch_count() const { return unfinished_fetch_count_; }
   // Returns true if the read is finished. Otherwise it joins the next batch.
   bool start_read(const MemberRead& read, SizeClass size_class);
   void submit_batch();

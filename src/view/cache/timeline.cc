@@ -77,8 +77,23 @@ void Timeline::add_run(std::span<const HeldVersionPtr> versions, UniverseTime ne
   }
   const size_t first = insert_entry(versions[0], versions[0]->sequence, expiry);
   size_t last = first;
-  for (const HeldVersionPtr& version : versions.subspan(1)) {
-    last = insert_entry(version, version->sequence, expiry);
+  // Each stretch that lies between two held versions moves the later entries once.
+  for (auto next = versions.begin() + 1; next != versions.end();) {
+    const uint64_t held_sequence =
+        last + 1 < entries_.size() ? entries_[last + 1].sequence : UINT64_MAX;
+    const auto end = std::find_if(next, versions.end(), [&](const HeldVersionPtr& version) {
+      return version->sequence >= held_sequence;
+    });
+    entries_.insert(entries_.begin() + static_cast<ptrdiff_t>(last + 1), end - next, Entry());
+    for (; next != end; ++next) {
+      ++last;
+      entries_[last] = make_entry(last, *next, expiry);
+    }
+    if (next == versions.end()) break;
+    Entry& held = entries_[++last];
+    if (held.sequence != (*next)->sequence) continue;
+    held.expiry = std::max(held.expiry, expiry);
+    ++next;
   }
   // Held versions that cleanup has since dropped are extended too, or their gaps would never close.
   for (size_t index = first;
@@ -118,15 +133,24 @@ bool Timeline::follows_previous_entry(size_t index) const {
   return entries_[index].first_sequence <= (index == 0 ? 0 : entries_[index - 1].sequence) + 1;
 }
 
+Timeline::Entry Timeline::make_entry(size_t index, HeldVersionPtr version,
+                                     MonotonicTime expiry) const {
+  const uint64_t sequence = version->sequence;
+  const bool is_next_update =
+      index > 0 && entries_[index - 1].sequence + 1 == sequence && !version->is_event;
+  const uint64_t event_sequence = is_next_update ? entries_[index - 1].event_sequence : sequence;
+  const UniverseTime stamp = version->stamp;
+  return {stamp, stamp, sequence, sequence, event_sequence, expiry, std::move(version)};
+}
+
 size_t Timeline::insert_entry(HeldVersionPtr version, uint64_t first_sequence,
                               MonotonicTime expiry) {
   const uint64_t sequence = version->sequence;
-  const UniverseTime stamp = version->stamp;
-  add_successor(sequence, stamp);
+  add_successor(sequence, version->stamp);
   auto entry = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
   if (entry == entries_.end() || entry->sequence != sequence) {
-    entry = entries_.insert(
-        entry, {stamp, stamp, sequence, sequence, sequence, expiry, std::move(version)});
+    entry =
+        entries_.insert(entry, make_entry(entry - entries_.begin(), std::move(version), expiry));
   }
   entry->first_sequence = std::min(entry->first_sequence, first_sequence);
   entry->expiry = std::max(entry->expiry, expiry);

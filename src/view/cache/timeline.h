@@ -93,6 +93,8 @@ class Timeline {
 
   size_t count_entries_until(UniverseTime time) const;
   bool follows_previous_entry(size_t index) const;
+  // For a version that is to follow the first `index` entries.
+  Entry make_entry(size_t index, HeldVersionPtr version, MonotonicTime expiry) const;
   size_t insert_entry(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry);
   void set_next_stamp(size_t index, UniverseTime next_stamp);
 

@@ -217,8 +217,7 @@ void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
     vessel.trailed_until = loop_.get_time() + kFetchedRetention;
 }
 
-void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start,
-                                 bool is_for_degraded_view) {
+void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start, bool has_low_priority) {
   const auto covers_start = [&](TimeInterval pending) { return pending.contains(start); };
   if (std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
   vessel.pending_fetches.push_front({start, start + kFetchSpan});
@@ -226,7 +225,7 @@ void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start,
   if (feed == nullptr) return;
   internal::Fetch& fetch = *feeds_.get_request(*feed).add_fetches();
   fetch.set_vessel_id(vessel.id.value);
-  fetch.set_is_for_degraded_view(is_for_degraded_view);
+  fetch.set_has_low_priority(has_low_priority);
   fetch.set_start_time(start.value);
   fetch.set_end_time((start + kFetchSpan).value);
 }

@@ -100,7 +100,7 @@ class VesselCache {
   // A viewer at `time` will need the versions up to the head.
   void retain_for_replay(HeldVessel& vessel, UniverseTime time);
   // Requests a few seconds of versions from `start` on, unless that is already under way.
-  void fetch_versions(HeldVessel& vessel, UniverseTime start, bool is_for_degraded_view);
+  void fetch_versions(HeldVessel& vessel, UniverseTime start, bool has_low_priority);
   // Makes viewers send the new `feed` the fetches that its predecessor has not answered.
   void repeat_fetches(const Feed& feed);
   void invalidate_heads(const Feed& feed, const internal::MissedWrites& missed);

@@ -79,13 +79,17 @@ void CursorTable::prefetch_versions(const Row& row) {
   row.head != nullptr ? prefetch_object(row.head) : prefetch_object(row.vessel);
 }
 
-void CursorTable::advance_all_rows() {
-  absl::InlinedVector<RowIndex, 256> due_rows;
+absl::InlinedVector<RowIndex, 256> CursorTable::list_changing_rows(UniverseTime time) const {
+  absl::InlinedVector<RowIndex, 256> indexes;
   for (RowIndex index = 0; index < rows_.size(); ++index) {
-    if (rows_[index].change_time <= time_) due_rows.push_back(index);
+    if (rows_[index].change_time <= time) indexes.push_back(index);
   }
+  return indexes;
+}
+
+void CursorTable::advance_all_rows() {
   visit_prefetched(
-      due_rows, [this](RowIndex index) { prefetch_versions(rows_[index]); },
+      list_changing_rows(time_), [this](RowIndex index) { prefetch_versions(rows_[index]); },
       [this](RowIndex index) { select_version(index); });
 }
 
@@ -145,12 +149,13 @@ void CursorTable::revise_row(RowIndex index) {
 
 void CursorTable::look_ahead(UniverseTime end_time) {
   look_ahead_end_ = end_time;
-  for (RowIndex index = 0; index < rows_.size(); ++index) {
-    const Row& row = rows_[index];
-    if (row.change_time > end_time) continue;
-    fetch_ahead(row);
-    if (may_have_event(row)) add_to_event_list(index);
-  }
+  visit_prefetched(
+      list_changing_rows(end_time),
+      [this](RowIndex index) { prefetch_object(rows_[index].vessel); },
+      [this](RowIndex index) {
+        fetch_ahead(rows_[index]);
+        if (may_have_event(rows_[index])) add_to_event_list(index);
+      });
 }
 
 void CursorTable::fetch_ahead(const Row& row) {
@@ -159,7 +164,7 @@ void CursorTable::fetch_ahead(const Row& row) {
   for (const UniverseTime needed_time : {row.change_time, look_ahead_end_}) {
     if (const std::optional<UniverseTime> gap = row.vessel->timeline.find_gap(needed_time))
       return context_.cache.fetch_versions(*row.vessel, std::max(*gap, row.change_time),
-                                           is_degraded_);
+                                           is_degraded_ || is_large());
   }
 }
 

@@ -87,6 +87,7 @@ class CursorTable final : private VesselObserver {
   // For an owner that is being destroyed.
   void clear_rows();
   std::span<const Row> get_rows() const { return rows_; }
+  bool is_large() const { return rows_.size() > context_.options.max_small_scene_size; }
 
   void add_near_reader(RowIndex row, NearReader& reader, uint32_t entry_index);
   void remove_near_reader(RowIndex row, const NearReader& reader);
@@ -139,6 +140,8 @@ class CursorTable final : private VesselObserver {
 
   // Returns true if further updates would change nothing until the row advances.
   bool schedule_write(RowIndex index, const ReportedWrite& write);
+  // Those whose version may change until `time`.
+  absl::InlinedVector<RowIndex, 256> list_changing_rows(UniverseTime time) const;
   HeldVessel::Observation& find_observation(const Row& row) const;
   Timeline::Selection find_selection(const Row& row) const;
   void select_version(RowIndex index);

@@ -34,9 +34,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   const SubscriptionPtr& get_scene() const { return scene_; }
   std::optional<SubspaceId> get_subspace() const { return subspace_; }
   void set_subspace(std::optional<SubspaceId> subspace) { subspace_ = subspace; }
-  bool is_large() const {
-    return cursors_.get_rows().size() > context_.options.max_small_scene_size;
-  }
+  bool is_large() const { return cursors_.is_large(); }
   bool is_expensive() const { return is_large() || degradation_ != Degradation::kNone; }
   // A viewer whose log time is further ahead of the slowest one's needs another table.
   Milliseconds get_max_log_time_skew() const {

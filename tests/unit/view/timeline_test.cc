@@ -1,0 +1,72 @@
+#include "view/cache/timeline.h"
+
+#include <random>
+
+#include <gtest/gtest.h>
+
+namespace subspace {
+namespace {
+
+constexpr size_t kVersionCount = 60;
+constexpr int64_t kStampInterval = 10;
+
+// Version `index` has the sequence `index + 1`, and is in effect until the next one.
+UniverseTime get_stamp(size_t index) {
+  return UniverseTime(static_cast<int64_t>(index + 1) * kStampInterval);
+}
+
+std::vector<HeldVersionPtr> make_history(std::mt19937& random) {
+  VersionDecoder decoder(SolarSystem::get_built_in());
+  std::vector<HeldVersionPtr> history;
+  for (size_t index = 0; index < kVersionCount; ++index) {
+    const Version version{
+        .vessel = VesselId(1),
+        .sequence = index + 1,
+        .stamp = get_stamp(index),
+        .write_kind = random() % 8 == 0 ? v1::WRITE_KIND_DOCK : v1::WRITE_KIND_UPDATE,
+        .motion = {.body = kEarth},
+        .attributes = std::make_shared<const Attributes>(v1::VesselAttributes())};
+    std::string bytes;
+    append_version_record(version, true, bytes);
+    ByteReader reader(bytes);
+    const VersionRecord record = read_version_record(reader);
+    history.push_back(
+        decoder.decode_version(record, decoder.decode_attributes(record.attributes.value())));
+  }
+  return history;
+}
+
+TEST(TimelineTest, OverlappingRunsYieldExactlyTheirVersionsAndEvents) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::vector<HeldVersionPtr> history = make_history(random);
+    Timeline timeline;
+    std::vector<bool> is_held(kVersionCount);
+    for (int run = 0; run < 8; ++run) {
+      const size_t first = random() % kVersionCount;
+      const size_t end = std::min(first + 1 + random() % 20, kVersionCount);
+      timeline.add_run(std::span(history).subspan(first, end - first), get_stamp(end), {});
+      for (size_t index = first; index < end; ++index) is_held[index] = true;
+      ASSERT_EQ(timeline.get_version_count(), std::ranges::count(is_held, true));
+
+      for (size_t index = 0; index < kVersionCount; ++index) {
+        const UniverseTime time = get_stamp(index) + 1ms;
+        const Timeline::Selection selection = timeline.select_version(time, kEndOfClusterTime);
+        ASSERT_EQ(selection.is_exact, is_held[index]);
+        if (!is_held[index]) continue;
+        ASSERT_EQ(selection.version, history[index].get());
+        ASSERT_EQ(selection.next_stamp, get_stamp(index + 1));
+        // Each earlier version is the one that a table may still show.
+        bool has_event = false;
+        for (size_t shown = index; shown-- > 0 && is_held[shown];) {
+          has_event |= history[shown + 1]->is_event;
+          ASSERT_EQ(timeline.may_have_event(shown + 1, time), has_event);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace subspace
