@@ -26,6 +26,7 @@ add_custom_command(OUTPUT ${message_sources} ${message_headers}
 set(shared_sources
   clients/cpp/client/client.cc clients/cpp/client/cluster_link.cc
   clients/cpp/client/definition_cache.cc
+  clients/cpp/client/difference_base.cc
   clients/cpp/client/difference_decoder.cc clients/cpp/client/failover_policy.cc
   clients/cpp/client/flight_planning.cc
   clients/cpp/client/frame_batcher.cc clients/cpp/client/node_connection.cc

@@ -194,6 +194,25 @@ void read_signed_values(ByteReader& reader, std::array<Integer, kCount>& values)
   for (Integer& value : values) value = static_cast<Integer>(reader.read_signed_varint());
 }
 
+// Counts the final bytes of varints eight at a time, without a branch per varint.
+void skip_varints(ByteReader& reader, uint64_t count) {
+  constexpr uint64_t kLowBits = 0x0101010101010101;
+  while (reader.get_remainder().size() >= sizeof(uint64_t)) {
+    const uint64_t word = boost::endian::load_little_u64(
+        reinterpret_cast<const uint8_t*>(reader.get_remainder().data()));
+    // Each byte is the number of varints that end at it or before it.
+    const uint64_t end_counts = (~word >> 7 & kLowBits) * kLowBits;
+    if (end_counts >> 56 >= count) {
+      const uint64_t reached_bits = (end_counts + (0x80 - count) * kLowBits) & kLowBits << 7;
+      reader.read_bytes(std::countr_zero(reached_bits) / 8 + 1);
+      return;
+    }
+    count -= end_counts >> 56;
+    reader.read_bytes(sizeof(uint64_t));
+  }
+  for (; count > 0; --count) reader.read_varint();
+}
+
 }  // namespace
 
 VersionFields get_version_fields(const Version& version) {
@@ -271,6 +290,22 @@ std::optional<VersionDifference> read_difference(ByteReader& reader) {
   if (difference)
     difference->encoded = start.substr(0, start.size() - input.get_remainder().size());
   return difference;
+}
+
+VesselId skip_difference(ByteReader& reader) {
+  ByteReader input = reader;
+  const auto flags = input.read_big_endian<uint8_t>();
+  const auto count_if_set = [flags](DifferenceFlag flag) { return flags / flag % 2; };
+  const VesselId vessel(std::rotr(input.read_varint(), kSlotBits));
+  // The stamp and the position are always present.
+  skip_varints(input, 4 + count_if_set(kHasSequenceStep) + count_if_set(kHasStateAge) +
+                          count_if_set(kHasReferenceFrame) + 3 * count_if_set(kHasThrust) +
+                          3 * count_if_set(kHasVelocity) + 4 * count_if_set(kHasAttitude) +
+                          count_if_set(kHasPayloadSize));
+  if (flags & kHasPayloadRuns)
+    visit_payload_runs(input, [](uint64_t, std::string_view) { return true; });
+  reader = input;
+  return vessel;
 }
 
 void apply_difference(const VersionDifference& difference, VersionFields& fields) {

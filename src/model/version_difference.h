@@ -70,6 +70,10 @@ struct VersionDifference {
 // Removes one record from `reader`. Returns nothing if it is malformed.
 std::optional<VersionDifference> read_difference(ByteReader& reader);
 
+// Removes one record from `reader` and returns its vessel, at a fraction of the cost of parsing it.
+// The reader fails if the record is cut off. One that passes may still be malformed.
+VesselId skip_difference(ByteReader& reader);
+
 // Turns `fields` from the base into the next version, except for its payload.
 void apply_difference(const VersionDifference& difference, VersionFields& fields);
 

@@ -22,6 +22,9 @@ subspace_add_fuzzer(client_frame subspace_model gateway/connection/frame_codec.c
 subspace_add_fuzzer(token subspace_auth auth/provider_keys.cc auth/signing_key.cc auth/token.cc)
 subspace_add_fuzzer(version_difference subspace_model model/version_difference.cc)
 target_include_directories(version_difference_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+subspace_add_fuzzer(view_decoder subspace_bench model/version_difference.cc
+  ../tools/bench/version_cache.cc ../tools/bench/version_splitter.cc ../tools/bench/view_decoder.cc)
+target_include_directories(view_decoder_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 subspace_add_fuzzer(peer_frame subspace_replication cluster/peer_frame.cc raft/entry.cc raft/message.cc)
 subspace_add_fuzzer(log_segment subspace_common storage/log_format.cc)
 subspace_add_fuzzer(snapshot subspace_replication replication/snapshot_format.cc raft/entry.cc)

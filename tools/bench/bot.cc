@@ -100,6 +100,7 @@ void Bot::log_in(MonotonicTime time) {
   ClientOptions options =
       session_.get_environment().access.make_bot_options(session_.get_player_id()).value();
   options.observer = this;
+  options.frame_parser = this;
   // Only a scenario's plan_flight actions have plans.
   options.plans_flights = false;
   // A client without redirects keeps to its first choice, and those of a site should share scenes.
@@ -269,17 +270,19 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
     const ClusterTime stated_time(client.get_time().value - subspace.value);
     session_.get_environment().cluster_time.add_sample(stated_time, frame_time_);
   }
-  view_meter_.measure_update(update, {.now = frame_time_,
-                                      .time = client.get_time(),
-                                      .subspace = subspace,
-                                      .own_ship = session_.get_ship(),
-                                      .focus_motion = pilot_.get_focus_motion(),
-                                      .near_set_size = session_.get_environment().near_set_size,
-                                      .exact_retention = session_.get_environment().exact_retention,
-                                      .is_warping = client.is_warping(),
-                                      .clock_offset = session_.get_environment().clock_offset});
+  const std::span<const VersionPointer> versions = session_.get_environment().decoding.versions;
+  view_meter_.measure_update(update, versions,
+                             {.now = frame_time_,
+                              .time = client.get_time(),
+                              .subspace = subspace,
+                              .own_ship = session_.get_ship(),
+                              .focus_motion = pilot_.get_focus_motion(),
+                              .near_set_size = session_.get_environment().near_set_size,
+                              .exact_retention = session_.get_environment().exact_retention,
+                              .is_warping = client.is_warping(),
+                              .clock_offset = session_.get_environment().clock_offset});
   landing_meter_.on_view_update(update, frame_time_);
-  if (downloader_) downloader_->on_view_update(update, frame_time_);
+  if (downloader_) downloader_->on_view_update(versions, frame_time_);
   if ((update.is_landing() || landing_meter_.is_view_complete()) && !client.is_warping())
     pilot_.on_landing();
 }
@@ -315,10 +318,7 @@ void Bot::on_frame_sent(uint64_t number, const v1::ClientFrame& frame, std::stri
 }
 
 void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view bytes) {
-  // The bot has left the cache since its last frame. This overlaps the misses on all its members.
-  prefetch_bytes(this, sizeof(*this));
   frame_time_ = session_.get_time();
-  prefetch_bytes(observer_, 64);
   session_.get_meter().add_count(Counter::kFrames);
   session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());
   // A move to another node ends the older connection, and refuses nothing.
@@ -328,6 +328,16 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
   }
   if (observer_ != nullptr) observer_->on_frame_received(number, frame, bytes);
 }
+
+StatusOr<v1::ServerFrame*> Bot::parse_frame(std::string_view bytes,
+                                            StackMessage<v1::ServerFrame>& storage) {
+  prefetch_state();
+  prefetch_bytes(observer_, 128);
+  return view_decoder_.decode_frame(bytes, storage);
+}
+
+// The bot has left the cache since its last frame. This overlaps the misses on all its members.
+void Bot::prefetch_state() const { prefetch_object(this); }
 
 void Bot::on_connection_close(uint64_t number, const v1::Error& reason) {
   if (observer_ != nullptr) observer_->on_connection_close(number, reason);

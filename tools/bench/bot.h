@@ -11,12 +11,13 @@
 #include "bench/trader.h"
 #include "bench/vessel_actions.h"
 #include "bench/view_meter.h"
+#include "client/frame_parser.h"
 
 namespace subspace::bench {
 
 // One simulated player. It logs in and out, schedules its cohort's actions and steps, and passes
 // what its client receives to the meters.
-class Bot final : private ClientListener, private ClientObserver {
+class Bot final : private ClientListener, private ClientObserver, private FrameParser {
  public:
   // All traffic is also passed to `observer`, unless it is null.
   Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
@@ -61,6 +62,10 @@ class Bot final : private ClientListener, private ClientObserver {
                          std::string_view bytes) override;
   void on_connection_close(uint64_t number, const v1::Error& reason) override;
 
+  StatusOr<v1::ServerFrame*> parse_frame(std::string_view bytes,
+                                         StackMessage<v1::ServerFrame>& storage) override;
+  void prefetch_state() const override;
+
   BotNetwork network_;
   ClientObserver* observer_;
   Session session_;
@@ -70,6 +75,7 @@ class Bot final : private ClientListener, private ClientObserver {
   Tour tour_{session_, pilot_};
   Trader trader_{session_, pilot_};
   LandingMeter landing_meter_{session_};
+  ViewDecoder view_decoder_{session_.get_environment().decoding};
   ViewMeter view_meter_;
   std::unique_ptr<PipelinedWriter> writer_;
   std::unique_ptr<DefinitionDownloader> downloader_;

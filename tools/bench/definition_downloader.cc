@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/bytes.h"
 #include "model/protocol.h"
 
 namespace subspace::bench {
@@ -12,10 +11,6 @@ constexpr size_t kTimedVesselCount = 32;
 constexpr Milliseconds kMinRefusalDelay = 1s;
 // An empty reply means that the view is about to change.
 constexpr Milliseconds kEmptyReplyDelay = 100ms;
-
-uint64_t make_cache_key(std::string_view hash) {
-  return ByteReader(hash).read_big_endian<uint64_t>();
-}
 
 }  // namespace
 
@@ -28,24 +23,23 @@ void DefinitionDownloader::drop_downloads(MonotonicTime now, const auto& predica
   });
 }
 
-void DefinitionDownloader::on_view_update(const v1::ViewUpdate& update, MonotonicTime now) {
+void DefinitionDownloader::on_view_update(std::span<const VersionPointer> versions,
+                                          MonotonicTime now) {
   drop_downloads(now, [&](const Download& download) { return !view_.has_vessel(download.vessel); });
   const bool downloads_all = session_.get_cohort().downloads == Downloads::kAll;
   const VesselId hot_station = session_.get_environment().ids.stations.back();
   std::optional<float> max_timed_distance_m;
-  for (const v1::VesselVersion& version : update.versions()) {
-    const VesselId vessel(version.vessel_id());
-    if (!version.has_attributes() || version.has_only_cargo() || !view_.has_vessel(vessel))
-      continue;
+  for (const VersionPointer& version : versions) {
+    const VesselId vessel = version->get_fields().vessel;
+    if (!version->has_attributes || !view_.has_vessel(vessel)) continue;
     if (!downloads_all && vessel != hot_station) continue;
-    const std::string& hash = version.attributes().definition_hash();
-    const uint64_t cache_key = hash.empty() ? 0 : make_cache_key(hash);
+    const uint64_t cache_key = version->definition_key;
     const auto queued = std::ranges::find(queue_, vessel, &Download::vessel);
     if (queued != queue_.end()) {
       if (queued->cache_key == cache_key) continue;
       drop_downloads(now, [&](const Download& download) { return download.vessel == vessel; });
     }
-    if (hash.empty() || cache_keys_.contains(cache_key)) continue;
+    if (cache_key == 0 || cache_keys_.contains(cache_key)) continue;
     if (!max_timed_distance_m) max_timed_distance_m = view_.get_distance_of_rank(kTimedVesselCount);
     const float distance_m = view_.get_distance(vessel);
     queue_.push_back({vessel, cache_key, now, distance_m,
@@ -77,12 +71,12 @@ void DefinitionDownloader::accept_reply(const v1::Reply& reply) {
     session_.get_environment().has_definition_batches = false;
   size_t new_count = 0;
   for (const v1::Definition& definition : reply.definitions().definitions())
-    new_count += cache_keys_.insert(make_cache_key(definition.hash())).second ? 1 : 0;
+    new_count += cache_keys_.insert(make_definition_key(definition.hash())).second ? 1 : 0;
   Meter& meter = session_.get_meter();
   meter.add_count(Counter::kDefinitions, new_count);
   // The session has counted this one.
   if (const std::string& hash = reply.definition().hash(); !hash.empty())
-    new_count += cache_keys_.insert(make_cache_key(hash)).second ? 1 : 0;
+    new_count += cache_keys_.insert(make_definition_key(hash)).second ? 1 : 0;
   if (new_count == 0) {
     const Milliseconds delay =
         reply.has_error() ? std::max(Milliseconds(reply.error().retry_after_ms()), kMinRefusalDelay)

@@ -14,8 +14,8 @@ class DefinitionDownloader {
  public:
   DefinitionDownloader(Session& session, const ViewMeter& view) : session_(session), view_(view) {}
 
-  // Call it after the ViewMeter has measured `update`.
-  void on_view_update(const v1::ViewUpdate& update, MonotonicTime now);
+  // Call it after the ViewMeter has measured `versions`.
+  void on_view_update(std::span<const VersionPointer> versions, MonotonicTime now);
   // Counts the definitions that are overdue as infinite waits, since they can no longer arrive.
   void abandon_downloads(MonotonicTime now);
 

@@ -18,7 +18,9 @@ class Recording {
  public:
   static StatusOr<Recording> open(const RecordOptions& options, const std::string& name);
 
-  ClientObserver* add_observer() { return recorder_ ? recorder_->add_observer() : nullptr; }
+  ClientObserver* add_observer(const checker::ViewDigests* view_digests = nullptr) {
+    return recorder_ ? recorder_->add_observer(view_digests) : nullptr;
+  }
   Status flush() { return recorder_ ? recorder_->flush() : absl::OkStatus(); }
 
  private:

@@ -7,6 +7,7 @@
 #include "bench/impaired_connection.h"
 #include "bench/meter.h"
 #include "bench/plan.h"
+#include "bench/view_decoder.h"
 #include "bench/write_gap.h"
 #include "client/client.h"
 #include "common/prefetch.h"
@@ -22,6 +23,7 @@ struct BotEnvironment {
   const ImportedIds& ids;
   const ClusterAccess& access;
   const SharedState& shared;
+  DecodingWorkspace& decoding;
   ZipfDistribution station_distribution;
   ClusterTimeEstimator cluster_time;
   // PartClock::offset. A send time that other bots read includes it.

@@ -1,6 +1,5 @@
 #include "bench/view_meter.h"
 
-#include "model/version.h"
 #include "orbit/propagation.h"
 
 namespace subspace::bench {
@@ -46,11 +45,9 @@ class ViewMeter::RelativeLocator {
  public:
   explicit RelativeLocator(const ViewerState& viewer) : viewer_(viewer) {}
 
-  StateVector locate_version(const v1::VesselVersion& version) {
+  StateVector locate_motion(const Motion& motion) {
     if (!focus_) focus_ = estimate_state(viewer_.focus_motion, viewer_.time);
-    const UniverseTime epoch(version.stamp() - version.state_age_ms());
-    const StateVector state =
-        estimate_state(decode_motion(version.state().motion(), epoch), viewer_.time);
+    const StateVector state = estimate_state(motion, viewer_.time);
     return {state.position - focus_->position, state.velocity - focus_->velocity};
   }
 
@@ -59,7 +56,9 @@ class ViewMeter::RelativeLocator {
   std::optional<StateVector> focus_;
 };
 
-void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& viewer) {
+void ViewMeter::measure_update(const v1::ViewUpdate& update,
+                               std::span<const VersionPointer> versions,
+                               const ViewerState& viewer) {
   // A landing in the same subspace, as after a reconnection, delivers what the old view was owed.
   if ((update.is_landing() && viewer.subspace != subspace_) ||
       update.status() == v1::VIEW_STATUS_SUSPENDED || update.status() == v1::VIEW_STATUS_NO_FOCUS) {
@@ -75,11 +74,11 @@ void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& 
   exact_retention_ = viewer.exact_retention;
   apply_degradation(update, viewer);
 
-  meter_.add_count(Counter::kDeliveries, update.versions_size());
-  for (const auto& version : update.versions()) vessels_.prefetch(VesselId(version.vessel_id()));
+  meter_.add_count(Counter::kDeliveries, versions.size());
+  for (const VersionPointer& version : versions) vessels_.prefetch(version->get_fields().vessel);
   for (const uint64_t id : update.left_vessel_ids()) vessels_.prefetch(VesselId(id));
   RelativeLocator locator(viewer);
-  for (const auto& version : update.versions()) measure_version(version, viewer, locator);
+  for (const VersionPointer& version : versions) measure_version(*version, viewer, locator);
   if (update.is_landing()) {
     next_ranking_time_ = viewer.now;
     std::vector<VesselId> omitted_ids;
@@ -124,29 +123,29 @@ void ViewMeter::apply_degradation(const v1::ViewUpdate& update, const ViewerStat
   if (size < std::exchange(near_set_size_, size)) rank_moving_vessels(viewer.now);
 }
 
-void ViewMeter::measure_version(const v1::VesselVersion& version, const ViewerState& viewer,
+void ViewMeter::measure_version(const DecodedVersion& version, const ViewerState& viewer,
                                 RelativeLocator& locator) {
-  ViewedVessel& vessel = vessels_[VesselId(version.vessel_id())];
+  const VersionFields& fields = version.get_fields();
+  ViewedVessel& vessel = vessels_[fields.vessel];
   vessel.receive_time = viewer.now;
-  if (version.sequence() <= vessel.sequence) return;
+  if (fields.sequence <= vessel.sequence) return;
   const ViewedVessel previous = vessel;
-  const std::optional<UpdateTag> tag = UpdateTag::read_from(version.state().payload());
-  const bool is_own_ship = version.vessel_id() == viewer.own_ship.value;
-  vessel.sequence = version.sequence();
-  vessel.stamp = UniverseTime(version.stamp());
-  vessel.writer_index = is_own_ship ? kNoWriterIndex : read_writer_index(version.state().payload());
+  const std::optional<UpdateTag> tag = UpdateTag::read_from(version.get_payload());
+  const bool is_own_ship = fields.vessel == viewer.own_ship;
+  vessel.sequence = fields.sequence;
+  vessel.stamp = fields.stamp;
+  vessel.writer_index = is_own_ship ? kNoWriterIndex : read_writer_index(version.get_payload());
   vessel.repeated_stamp_count = tag ? tag->get_repeated_stamp_count() : 0;
   const bool is_entry = previous.sequence == 0;
-  set_moving(vessel, !is_own_ship && version.write_kind() == v1::WRITE_KIND_UPDATE &&
+  set_moving(vessel, !is_own_ship && version.is_update &&
                          (!is_entry || viewer.time - vessel.stamp <= kMovingTimeout));
-  const StateVector relative_state = locator.locate_version(version);
+  const StateVector relative_state = locator.locate_motion(fields.motion);
   vessel.distance_m = static_cast<float>(norm(relative_state.position));
   vessel.is_near =
       vessel.is_moving && (!has_far_vessels() || vessel.distance_m <= near_distance_m_);
   if (is_entry) {
     meter_.add_count(Counter::kViewEntries);
-    if (!version.state().motion().is_landed() &&
-        norm(relative_state.velocity) > kMinCrossingSpeedMS) {
+    if (!fields.motion.is_landed && norm(relative_state.velocity) > kMinCrossingSpeedMS) {
       meter_.add_count(Counter::kCrossingEntries);
     }
   } else if (tag && vessel.is_moving) {

@@ -3,6 +3,7 @@
 #include "bench/cluster_time_estimator.h"
 #include "bench/meter.h"
 #include "bench/update_tag.h"
+#include "bench/version_cache.h"
 #include "common/id_map.h"
 #include "orbit/motion.h"
 #include "subspace/v1/view.pb.h"
@@ -33,7 +34,9 @@ class ViewMeter {
   ViewMeter(Meter& meter, const ClusterTimeEstimator& cluster_time)
       : meter_(meter), cluster_time_(cluster_time) {}
 
-  void measure_update(const v1::ViewUpdate& update, const ViewerState& viewer);
+  // `versions` are those that the ViewDecoder took out of `update`.
+  void measure_update(const v1::ViewUpdate& update, std::span<const VersionPointer> versions,
+                      const ViewerState& viewer);
   // Counts the updates that have been due for kDeliveryTimeout as infinite waits.
   void expire_deliveries(MonotonicTime now);
   // The same for all that are overdue, since they can no longer arrive. It empties the view.
@@ -68,7 +71,7 @@ class ViewMeter {
         [&](VesselId id, const ViewedVessel&) { visit(id, *vessels_.find(id)); });
   }
   void apply_degradation(const v1::ViewUpdate& update, const ViewerState& viewer);
-  void measure_version(const v1::VesselVersion& version, const ViewerState& viewer,
+  void measure_version(const DecodedVersion& version, const ViewerState& viewer,
                        RelativeLocator& locator);
   void measure_delivery(const UpdateTag& tag, const ViewedVessel& previous,
                         const ViewedVessel& vessel, const ViewerState& viewer);

@@ -20,7 +20,7 @@ constexpr Duration kMinIterationInterval = 500us;
 constexpr Duration kViewSampleInterval = 1s;
 constexpr Duration kDrainTimeout = 10s;
 // A worker runs blocks of consecutive bots. The members of a crew receive the same versions, which
-// then compress to one copy in the worker's record.
+// are then decoded once, and compress to one copy in the worker's record.
 constexpr size_t kMaxBlockSize = 64;
 constexpr size_t kMinBlocksPerWorker = 32;
 
@@ -36,11 +36,13 @@ class Worker {
   Worker(const WorkerInput& input, size_t index)
       : input_(input),
         index_(index),
+        decoding_(/*computes_digests=*/!input.record.directory.empty()),
         environment_{loop_,
                      input.plan,
                      input.ids,
                      input.access,
                      input.shared,
+                     decoding_,
                      ZipfDistribution(input.plan.get_hot_site_index(),
                                       input.plan.scenario.universe.station_zipf_exponent)} {
     environment_.clock_offset = input.record.clock.offset;
@@ -91,7 +93,7 @@ class Worker {
       if (!plan.is_local_bot(bot) || local_index++ / block_size % worker_count != index_) continue;
       bots_.emplace_back(environment_, bot, meters_[bot.cohort_index],
                          bot.uses_datagrams ? *datagram_network_ : *tcp_network_,
-                         recording_.add_observer());
+                         recording_.add_observer(&decoding_.digests));
     }
     const MonotonicTime ramp_start_time = loop_.get_time();
     for (Bot& bot : bots_) bot.schedule_ramp_login(ramp_start_time);
@@ -124,6 +126,7 @@ class Worker {
 
   const WorkerInput& input_;
   size_t index_;
+  DecodingWorkspace decoding_;
   EpollLoop loop_;
   std::unique_ptr<Network> datagram_network_;
   std::unique_ptr<Network> tcp_network_;

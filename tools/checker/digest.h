@@ -24,6 +24,8 @@ struct Motion {
 };
 
 struct VersionDigest {
+  friend bool operator==(const VersionDigest&, const VersionDigest&) = default;
+
   uint64_t vessel_id = 0;
   uint64_t sequence = 0;
   int64_t stamp = 0;

@@ -10,8 +10,8 @@ namespace {
 
 class RecordingObserver final : public ClientObserver {
  public:
-  RecordingObserver(StreamWriter& writer, bool is_read_back)
-      : writer_(writer), is_read_back_(is_read_back) {}
+  RecordingObserver(StreamWriter& writer, bool is_read_back, const ViewDigests* view_digests)
+      : writer_(writer), is_read_back_(is_read_back), view_digests_(view_digests) {}
 
   // A connection enters the record with its Login.
   void on_connection_open(uint64_t, std::string_view) override {}
@@ -22,7 +22,7 @@ class RecordingObserver final : public ClientObserver {
   }
 
   void on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view) override {
-    writer_.write_frame(connections_.at(number), frame);
+    writer_.write_frame(connections_.at(number), frame, view_digests_);
   }
 
   void on_connection_close(uint64_t number, const v1::Error&) override {
@@ -32,6 +32,7 @@ class RecordingObserver final : public ClientObserver {
  private:
   StreamWriter& writer_;
   bool is_read_back_;
+  const ViewDigests* view_digests_;
   boost::container::small_flat_map<uint64_t, StreamWriter::Connection, 1> connections_;
 };
 
@@ -55,12 +56,14 @@ StatusOr<std::unique_ptr<Recorder>> Recorder::open(const std::filesystem::path& 
                                     clock.uncertainty);
 }
 
-ClientObserver* Recorder::add_observer() {
-  return observers_.emplace_back(std::make_unique<RecordingObserver>(*writer_, false)).get();
+ClientObserver* Recorder::add_observer(const ViewDigests* view_digests) {
+  return observers_.emplace_back(std::make_unique<RecordingObserver>(*writer_, false, view_digests))
+      .get();
 }
 
 ClientObserver* Recorder::add_read_back_observer() {
-  return observers_.emplace_back(std::make_unique<RecordingObserver>(*writer_, true)).get();
+  return observers_.emplace_back(std::make_unique<RecordingObserver>(*writer_, true, nullptr))
+      .get();
 }
 
 Record Recorder::get_record() const {

@@ -14,6 +14,9 @@
 namespace subspace::checker {
 
 class StreamWriter;
+struct VersionDigest;
+
+using ViewDigests = std::vector<const VersionDigest*>;
 
 // Real time. All recorders of one record must read the same clock.
 using TimeSource = std::function<MonotonicTime()>;
@@ -43,8 +46,9 @@ class Recorder {
                                                   RecorderClock clock = {});
   ~Recorder();
 
-  // For one Client at a time; a later Client may reuse it. It lives as long as the recorder.
-  ClientObserver* add_observer();
+  // For one Client at a time; a later Client may reuse it. It lives as long as the recorder. If the
+  // client's FrameParser takes the versions out of views, `view_digests` has each frame's.
+  ClientObserver* add_observer(const ViewDigests* view_digests = nullptr);
   // For read_back(): the replies that this observer sees are the final state of the universe.
   ClientObserver* add_read_back_observer();
 

@@ -48,7 +48,8 @@ void StreamWriter::write_requests(Connection& connection, const v1::ClientFrame&
   }
 }
 
-void StreamWriter::write_frame(Connection& connection, const v1::ServerFrame& frame) {
+void StreamWriter::write_frame(Connection& connection, const v1::ServerFrame& frame,
+                               const ViewDigests* view_digests) {
   const int64_t time = frame.universe_time();
   begin_entry(EntryType::kFrame, connection, get_receive_time());
   append_signed_varint(buffer_, subtract_wrapping(connection.universe_time, time));
@@ -56,7 +57,7 @@ void StreamWriter::write_frame(Connection& connection, const v1::ServerFrame& fr
 
   if (frame.has_welcome()) append_message(FrameField::kWelcome, frame.welcome());
   if (frame.has_clock()) append_message(FrameField::kClock, frame.clock());
-  if (frame.has_view()) append_view(frame.view(), time);
+  if (frame.has_view()) append_view(frame.view(), view_digests, time);
   for (const v1::VesselVersion& version : frame.tracked_versions()) {
     begin_field(FrameField::kTrackedVersion);
     append_version(version, time);
@@ -109,7 +110,10 @@ void StreamWriter::append_update(uint64_t request_id, const v1::Update& update,
 }
 
 void StreamWriter::append_version(const v1::VesselVersion& version, int64_t base_time) {
-  const VersionDigest digest = make_digest(version, Form::kOriginal);
+  append_digest(make_digest(version, Form::kOriginal), base_time);
+}
+
+void StreamWriter::append_digest(const VersionDigest& digest, int64_t base_time) {
   append_varint(buffer_, static_cast<uint64_t>(digest.kind) << kVersionKindShift |
                              (digest.attributes_hash != 0 ? kVersionHasAttributes : 0) |
                              (digest.event_hash != 0 ? kVersionHasEventHash : 0));
@@ -122,15 +126,21 @@ void StreamWriter::append_version(const v1::VesselVersion& version, int64_t base
   append_signed_varint(buffer_, subtract_wrapping(base_time, digest.stamp));
 }
 
-void StreamWriter::append_view(const v1::ViewUpdate& view, int64_t universe_time) {
+void StreamWriter::append_view(const v1::ViewUpdate& view, const ViewDigests* digests,
+                               int64_t universe_time) {
   begin_field(FrameField::kView);
   append_varint(buffer_, static_cast<uint64_t>(view.status()) << kViewStatusShift |
                              (view.is_landing() ? kViewIsLanding : 0) |
                              (view.has_cut_distance_m() ? kViewIsCut : 0));
   if (view.is_landing()) append_message(view.focus());
   if (view.has_cut_distance_m()) append_varint(buffer_, view.cut_distance_m());
-  append_varint(buffer_, view.versions().size());
-  for (const v1::VesselVersion& version : view.versions()) append_version(version, universe_time);
+  if (digests != nullptr) {
+    append_varint(buffer_, digests->size());
+    for (const VersionDigest* digest : *digests) append_digest(*digest, universe_time);
+  } else {
+    append_varint(buffer_, view.versions().size());
+    for (const v1::VesselVersion& version : view.versions()) append_version(version, universe_time);
+  }
   append_varint(buffer_, view.left_vessel_ids().size());
   for (const uint64_t vessel_id : view.left_vessel_ids()) append_big_endian(buffer_, vessel_id);
   if (!view.has_degradation()) return;

@@ -30,7 +30,9 @@ class StreamWriter {
 
   Connection write_login(v1::Login login, bool is_read_back);
   void write_requests(Connection& connection, const v1::ClientFrame& frame);
-  void write_frame(Connection& connection, const v1::ServerFrame& frame);
+  // Unless `view_digests` is null, it stands for the versions of the view.
+  void write_frame(Connection& connection, const v1::ServerFrame& frame,
+                   const ViewDigests* view_digests = nullptr);
 
  private:
   MonotonicTime get_send_time() const { return clock_.time_source() - clock_.uncertainty; }
@@ -41,7 +43,8 @@ class StreamWriter {
   void append_message(FrameField field, const google::protobuf::MessageLite& message);
   void append_update(uint64_t request_id, const v1::Update& update, Connection& connection);
   void append_version(const v1::VesselVersion& version, int64_t base_time);
-  void append_view(const v1::ViewUpdate& view, int64_t universe_time);
+  void append_digest(const VersionDigest& digest, int64_t base_time);
+  void append_view(const v1::ViewUpdate& view, const ViewDigests* digests, int64_t universe_time);
   void append_reply(const v1::Reply& reply, const Connection& connection);
   void append_chat(FrameField field, const v1::ChatMessage& message);
 

@@ -12,6 +12,7 @@
 namespace subspace {
 
 class ClientObserver;
+class FrameParser;
 
 using TokenCallback = Callback<void(std::string token)>;
 
@@ -61,8 +62,9 @@ struct ClientOptions {
 
   // Zero selects a random one. Two Client objects must never use the same.
   uint64_t client_id = 0;
-  // Optional. It must outlive the client.
+  // Both are optional, and must outlive the client.
   ClientObserver* observer = nullptr;
+  FrameParser* frame_parser = nullptr;
 };
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #include "client/node_connection.h"
 
+#include "client/frame_parser.h"
 #include "model/protocol.h"
 #include "model/refusal.h"
 
@@ -17,12 +18,13 @@ NodeConnection::NodeConnection(EventLoop& loop, Network& network, std::string ad
       address_(std::move(address)),
       number_(number),
       observer_(options.observer),
+      parser_(options.frame_parser),
       owner_(owner),
       transport_(network.connect(address_)),
       send_time_(loop.get_time()),
       receive_time_(send_time_),
       await_start_time_(send_time_) {
-  if (options.accepts_differences) decoder_.emplace();
+  if (options.accepts_differences && parser_ == nullptr) decoder_.emplace();
   transport_->set_handler(*this, kMaxServerFrameBytes);
   if (observer_ != nullptr) observer_->on_connection_open(number_, address_);
 }
@@ -78,8 +80,10 @@ bool NodeConnection::confirm_silence(Duration timeout, Duration lateness) {
 }
 
 void NodeConnection::prefetch_input_state(int level) const {
+  if (level == 1 && parser_ != nullptr) parser_->prefetch_state();
   if (level > 0) return;
   prefetch_object(this);
+  __builtin_prefetch(parser_);
   __builtin_prefetch(transport_.get());
   __builtin_prefetch(observer_);
   __builtin_prefetch(&owner_);
@@ -92,15 +96,22 @@ void NodeConnection::on_frame(std::string_view bytes) {
   // Only the Login has been sent so far.
   if (!handshake_time_) handshake_time_ = receive_time_ - send_time_;
   StackMessage<v1::ServerFrame> storage;
-  v1::ServerFrame* frame = storage.parse_bytes(bytes);
-  if (frame == nullptr) return on_close(absl::DataLossError("a frame is not a ServerFrame"));
   DecodingBuffer buffer;
-  if (decoder_ && frame->has_view()) {
-    const Status status = decoder_->decode_update(*frame->mutable_view(), buffer);
-    if (!status.ok()) return on_close(status);
-  }
-  if (observer_ != nullptr) observer_->on_frame_received(number_, *frame, bytes);
-  owner_.on_frame(*this, *frame);
+  const StatusOr<v1::ServerFrame*> frame = parse_frame(bytes, storage, buffer);
+  if (!frame.ok()) return on_close(frame.status());
+  if (observer_ != nullptr) observer_->on_frame_received(number_, **frame, bytes);
+  owner_.on_frame(*this, **frame);
+}
+
+StatusOr<v1::ServerFrame*> NodeConnection::parse_frame(std::string_view bytes,
+                                                       StackMessage<v1::ServerFrame>& storage,
+                                                       DecodingBuffer& buffer) {
+  if (parser_ != nullptr) return parser_->parse_frame(bytes, storage);
+  v1::ServerFrame* frame = storage.parse_bytes(bytes);
+  if (frame == nullptr) return absl::DataLossError("a frame is not a ServerFrame");
+  if (decoder_ && frame->has_view())
+    SUBSPACE_RETURN_IF_ERROR(decoder_->decode_update(*frame->mutable_view(), buffer));
+  return frame;
 }
 
 void NodeConnection::on_close(const Status& reason) {

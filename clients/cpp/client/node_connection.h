@@ -55,6 +55,9 @@ class NodeConnection final : private ConnectionHandler {
   void prefetch_input_state(int level) const override;
   void on_stall() override { owner_.on_stall(); }
   void on_close(const Status& reason) override;
+  StatusOr<v1::ServerFrame*> parse_frame(std::string_view bytes,
+                                         StackMessage<v1::ServerFrame>& storage,
+                                         DecodingBuffer& buffer);
   void record_progress();
   MonotonicTime get_timeout_start() const;
 
@@ -62,6 +65,7 @@ class NodeConnection final : private ConnectionHandler {
   std::string address_;
   uint64_t number_;
   ClientObserver* observer_;
+  FrameParser* const parser_;
   Owner& owner_;
   std::unique_ptr<Connection> transport_;
   std::optional<DifferenceDecoder> decoder_;

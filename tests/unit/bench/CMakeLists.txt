@@ -1,1 +1,1 @@
-subspace_add_test(bench subspace_bench)
+subspace_add_test(bench subspace_bench subspace_test_support)

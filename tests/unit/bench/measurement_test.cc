@@ -6,6 +6,7 @@
 #include "bench/plan.h"
 #include "bench/report.h"
 #include "bench/update_tag.h"
+#include "bench/view_decoder.h"
 #include "bench/view_meter.h"
 #include "client/requests.h"
 
@@ -68,9 +69,14 @@ class ViewMeterTest : public testing::Test {
         .write_to(*version.mutable_state()->mutable_payload());
     write_writer_index(0, *version.mutable_state()->mutable_payload());
     update.MergeFrom(other_fields);
+    v1::ServerFrame frame;
+    *frame.mutable_view() = update;
+    StackMessage<v1::ServerFrame> storage;
+    ASSERT_TRUE(decoder_.decode_frame(frame.SerializeAsString(), storage).ok());
     view_meter_.measure_update(
-        update, {kOrigin + receive_time, UniverseTime(kViewerSubspace.value) + receive_time,
-                 kViewerSubspace, VesselId(1), make_motion_at(0), 32});
+        update, decoding_.versions,
+        {kOrigin + receive_time, UniverseTime(kViewerSubspace.value) + receive_time,
+         kViewerSubspace, VesselId(1), make_motion_at(0), 32});
   }
 
   void acknowledge_update(uint64_t sequence, Milliseconds lead, Milliseconds time) {
@@ -116,6 +122,8 @@ class ViewMeterTest : public testing::Test {
   SharedState shared_{Scenario{.cohorts = {Cohort()}}, 1, 1};
   Meter meter_{shared_, 0, 0};
   ClusterTimeEstimator cluster_time_;
+  DecodingWorkspace decoding_{/*computes_digests=*/false};
+  ViewDecoder decoder_{decoding_};
   ViewMeter view_meter_{meter_, cluster_time_};
 };
 
