@@ -9,9 +9,10 @@ void Timer::stop() {
 
 void Timer::schedule(Duration delay, std::optional<Duration> period) {
   stop();
-  const auto task = [this, period] {
+  // With two words, the task needs no allocation.
+  const auto task = [this, interval = period.value_or(Duration::min())] {
     id_.reset();
-    if (period) schedule(*period, period);
+    if (interval != Duration::min()) schedule(interval, interval);
     on_expiry_();
   };
   id_ = scheduling_class_ == SchedulingClass::kUrgent

@@ -9,7 +9,8 @@
 
 namespace subspace {
 
-// Tasks ordered by deadline, then by id.
+// Tasks ordered by deadline, then by id. Only those of the first millisecond are in a binary heap,
+// which therefore stays in the cache. The others wait unsorted in the buckets of a radix heap.
 class TimerQueue {
  public:
   // An id is never reused.
@@ -31,10 +32,19 @@ class TimerQueue {
   };
 
   Task take_task(TimerId timer);
+  void insert_entry(const Entry& entry);
+  // Unless there is no timer, it leaves `heap_` with a first entry that is not cancelled.
+  void restore_first_entry();
+  bool is_cancelled(const Entry& entry) const { return !tasks_.contains(entry.id); }
 
-  // A cancelled timer leaves `tasks_` at once and `heap_` lazily, but is never its first entry.
-  std::vector<Entry> heap_;
+  // A cancelled timer leaves `tasks_` at once, and its entry goes lazily.
   HashMap<TimerId, Task> tasks_;
+  size_t entry_count_ = 0;
+  // The entries with a tick of at most `heap_tick_`.
+  std::vector<Entry> heap_;
+  uint64_t heap_tick_ = 0;
+  // The later ones, by the highest bit in which their tick differs from `heap_tick_`.
+  std::vector<std::vector<Entry>> buckets_;
 };
 
 }  // namespace subspace

@@ -32,6 +32,33 @@ TEST(TimerQueueTest, MatchesAnOrderedMap) {
   EXPECT_FALSE(queue.find_next_deadline());
 }
 
+TEST(TimerQueueTest, MatchesAnOrderedMapWhileTimeAdvances) {
+  std::mt19937_64 random(1);
+  TimerQueue queue;
+  std::map<std::pair<MonotonicTime, int>, TimerId> expected;
+  int fired_index = -1;
+  MonotonicTime now(-1s);
+  const auto draw_time = [&] { return now + Duration(random() >> (24 + random() % 30)) - 1ms; };
+  for (int index = 0; index < 50'000; ++index) {
+    const MonotonicTime deadline = index % 1000 == 0 ? MonotonicTime::max() : draw_time();
+    expected[{deadline, index}] = TimerId(index);
+    queue.add(TimerId(index), deadline, [&, index] { fired_index = index; });
+    const auto cancelled = expected.lower_bound({draw_time(), 0});
+    if (cancelled != expected.end() && random() % 10 < uint64_t{index / 5000U}) {
+      queue.cancel(cancelled->second);
+      expected.erase(cancelled);
+    }
+    now += Duration(random() % 300'000);
+    for (; !expected.empty() && expected.begin()->first.first < now;
+         expected.erase(expected.begin())) {
+      queue.pop_expired(now)();
+      ASSERT_EQ(fired_index, expected.begin()->first.second);
+    }
+    ASSERT_EQ(queue.find_next_deadline(),
+              expected.empty() ? std::nullopt : std::optional(expected.begin()->first.first));
+  }
+}
+
 TEST(EpollLoopTest, TimerFiresAfterItsDelayUnlessCancelled) {
   EpollLoop loop;
   const MonotonicTime start_time = loop.get_time();
