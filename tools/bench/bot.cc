@@ -15,6 +15,7 @@ constexpr Duration kOfflineDuration = 1s;
 constexpr Duration kLogoutPollInterval = 50ms;
 constexpr Milliseconds kMinSyncJump = 1min;
 constexpr uint32_t kSamplesPerDeliveryCheck = 5;
+constexpr size_t kPrefetchedObserverBytes = 96;
 constexpr double kFirstRampIntervalFraction = 0.3;
 
 bool has_stall_step(const Cohort& cohort) {
@@ -27,7 +28,7 @@ Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network
          ClientObserver* observer)
     : network_(network, meter, environment.impairments[plan.cohort_index]),
       observer_(observer),
-      session_(environment, plan, meter),
+      session_(environment, plan, meter, network_),
       view_meter_(meter, environment.cluster_time) {
   if (session_.get_cohort().pipeline_depth > 0) {
     writer_ = std::make_unique<PipelinedWriter>(session_);
@@ -80,6 +81,12 @@ void Bot::take_samples(MonotonicTime now) {
   }
 }
 
+void Bot::prefetch_samples(int level) const {
+  if (level == 0) return prefetch_object(this);
+  network_.prefetch_connection();
+  prefetch_object(&session_.get_bot());
+}
+
 bool Bot::is_waiting(MonotonicTime end_time) const {
   return session_.has_client() && session_.get_cohort().is_measured &&
          (session_.get_client().get_unanswered_count() > 0 ||
@@ -112,7 +119,7 @@ void Bot::log_in(MonotonicTime time) {
   // A stalled reader must not rescue itself by reconnecting.
   if (has_stall_step(session_.get_cohort())) options.silence_timeout = 24h;
   landing_meter_.on_login_start(time);
-  session_.start_client(network_, std::move(options), *this);
+  session_.start_client(std::move(options), *this);
 }
 
 void Bot::log_out(MonotonicTime time) {
@@ -331,13 +338,19 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
 
 StatusOr<v1::ServerFrame*> Bot::parse_frame(std::string_view bytes,
                                             StackMessage<v1::ServerFrame>& storage) {
-  prefetch_state();
-  prefetch_bytes(observer_, 128);
+  prefetch_state(0);
+  prefetch_state(1);
   return view_decoder_.decode_frame(bytes, storage);
 }
 
 // The bot has left the cache since its last frame. This overlaps the misses on all its members.
-void Bot::prefetch_state() const { prefetch_object(this); }
+void Bot::prefetch_state(int level) const {
+  if (level == 0) return prefetch_object(this);
+  prefetch_bytes(observer_, kPrefetchedObserverBytes);
+  if (session_.get_client().get_unanswered_count() == 0) return;
+  session_.get_client().prefetch_oldest_request();
+  session_.get_acknowledged_updates().prefetch_header();
+}
 
 void Bot::on_connection_close(uint64_t number, const v1::Error& reason) {
   if (observer_ != nullptr) observer_->on_connection_close(number, reason);

@@ -29,6 +29,8 @@ class Bot final : private ClientListener, private ClientObserver, private FrameP
   void schedule_scenario(MonotonicTime start_time);
   // Call it once a second.
   void take_samples(MonotonicTime now);
+  // A hint that take_samples() follows, with the levels of FrameParser::prefetch_state().
+  void prefetch_samples(int level) const;
 
   // True if a reply, or a view that was due by `end_time`, is outstanding.
   bool is_waiting(MonotonicTime end_time) const;
@@ -64,7 +66,7 @@ class Bot final : private ClientListener, private ClientObserver, private FrameP
 
   StatusOr<v1::ServerFrame*> parse_frame(std::string_view bytes,
                                          StackMessage<v1::ServerFrame>& storage) override;
-  void prefetch_state() const override;
+  void prefetch_state(int level) const override;
 
   BotNetwork network_;
   ClientObserver* observer_;

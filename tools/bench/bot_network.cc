@@ -1,6 +1,7 @@
 #include "bench/bot_network.h"
 
 #include "bench/socket_traffic.h"
+#include "common/prefetch.h"
 #include "net/address.h"
 #include "net/datagram_connection.h"
 #include "net/framed_connection.h"
@@ -9,6 +10,9 @@ namespace subspace::bench {
 namespace {
 
 constexpr uint64_t kUdpAndIpHeaderBytes = 28;
+constexpr size_t kPrefetchedHandlerBytes = 256;
+constexpr size_t kPrefetchedStreamBytes = 48;
+constexpr size_t kPrefetchedDatagramBytes = 160;
 
 const FramedConnection& get_stream(const Connection& connection) {
   const auto* datagrams = dynamic_cast<const DatagramConnection*>(&connection);
@@ -30,12 +34,12 @@ class BotNetwork::MeteredConnection final : public Connection {
       connection_ = impair_connection(std::move(connection_), network_.impairment_,
                                       parse_address(address).value_or(Address()).port);
     }
-    network_.connections_.insert(this);
+    network_.connections_.push_back(this);
   }
   ~MeteredConnection() override {
     sample_stream_traffic();
     sample_traffic();
-    network_.connections_.erase(this);
+    network_.connections_.erase(std::ranges::find(network_.connections_, this));
   }
 
   // Segments that only acknowledge are counted with the stream's next bytes, or at its end.
@@ -49,9 +53,11 @@ class BotNetwork::MeteredConnection final : public Connection {
   }
 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override {
+    network_.layer_addresses_ = {this, &handler, &stream_, datagrams_};
     connection_->set_handler(handler, max_frame_bytes);
   }
   void send(std::string_view frame) override { connection_->send(frame); }
+  void prefetch_send_state() const override { connection_->prefetch_send_state(); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   uint64_t get_received_bytes() const override { return connection_->get_received_bytes(); }
   bool is_connecting() const override { return connection_->is_connecting(); }
@@ -86,6 +92,18 @@ void BotNetwork::sample_traffic() {
 
 void BotNetwork::stall_connections() {
   for (MeteredConnection* connection : connections_) connection->set_reading_paused(true);
+}
+
+void BotNetwork::prefetch_connection() const {
+  const auto [connection, handler, stream, datagrams] = layer_addresses_;
+  prefetch_bytes(connection, sizeof(MeteredConnection));
+  prefetch_bytes(handler, kPrefetchedHandlerBytes);
+  prefetch_bytes(stream, kPrefetchedStreamBytes);
+  prefetch_bytes(datagrams, kPrefetchedDatagramBytes);
+}
+
+void BotNetwork::prefetch_send_state() const {
+  if (!connections_.empty()) connections_.back()->prefetch_send_state();
 }
 
 std::unique_ptr<Connection> BotNetwork::connect(std::string_view address) {

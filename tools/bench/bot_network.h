@@ -1,6 +1,8 @@
 #pragma once
 
-#include <set>
+#include <array>
+
+#include <boost/container/small_vector.hpp>
 
 #include "bench/impaired_connection.h"
 #include "bench/meter.h"
@@ -19,6 +21,9 @@ class BotNetwork final : public Network {
   void sample_traffic();
   // The connections that exist now never read again.
   void stall_connections();
+  // Hints that the newest connection is about to be used. The first waits for no load.
+  void prefetch_connection() const;
+  void prefetch_send_state() const;
 
   StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
                                              AcceptHandler on_accept) override {
@@ -32,7 +37,10 @@ class BotNetwork final : public Network {
   Network& network_;
   Meter& meter_;
   Impairment& impairment_;
-  std::set<MeteredConnection*> connections_;
+  // The newest is last.
+  boost::container::small_vector<MeteredConnection*, 2> connections_;
+  // The newest connection's layers and its handler. They may have been destroyed.
+  std::array<const void*, 4> layer_addresses_{};
 };
 
 }  // namespace subspace::bench

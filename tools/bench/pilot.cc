@@ -119,16 +119,20 @@ void Pilot::start_next_activity(MonotonicTime time) {
 }
 
 void Pilot::schedule_update(MonotonicTime time) {
-  session_.schedule_task(std::min(time, activity_end_time_),
-                         [this, number = activity_number_](MonotonicTime scheduled_time) {
-                           if (number == activity_number_) advance_flight(scheduled_time);
-                         });
+  next_update_time_ = std::min(time, activity_end_time_);
+  // With two words, the task needs no allocation.
+  session_.start_timer(next_update_time_, [this, number = activity_number_] {
+    prefetch_object(this);
+    prefetch_object(&session_);
+    if (number == activity_number_ && session_.begin_task(next_update_time_))
+      advance_flight(next_update_time_);
+  });
 }
 
 void Pilot::advance_flight(MonotonicTime time) {
   if (time >= activity_end_time_) return start_next_activity(time);
   prefetch_bytes(&flight_.get_site(), sizeof(Site));
-  prefetch_bytes(&session_.get_client().get_settings(), sizeof(v1::Settings));
+  session_.prefetch_update_state();
   const UniverseTime stamp = session_.get_client().get_stamp();
   if (is_burning()) {
     flight_.apply_thrust(stamp, get_acceleration(activity_),
@@ -146,6 +150,7 @@ void Pilot::send_update(MonotonicTime time) {
   if (!has_control_) return session_.get_meter().add_count(Counter::kSkippedUpdates);
   Client& client = session_.get_client();
   const VesselId ship = session_.get_ship();
+  session_.get_network().prefetch_send_state();
   client.send_in_place(
       session_.prepare_update(ship, flight_.get_motion(), flight_.draw_attitude(), time),
       [this, time, ship, stamp = flight_.get_motion().epoch,
@@ -154,7 +159,8 @@ void Pilot::send_update(MonotonicTime time) {
         if (is_server_failure(reply)) schedule_update_retry(stamp);
         if (reply.write().sequence() == 0) return;
         const MonotonicTime now = session_.get_time();
-        session_.publish_update(ship, {reply.write().sequence(), stamp, now, subspace});
+        session_.get_acknowledged_updates().add_update(
+            ship, {reply.write().sequence(), stamp, now, subspace});
         if (!is_ship_focus_scheduled_ || is_changing_clock_ ||
             subspace != session_.get_client().get_subspace()) {
           return;

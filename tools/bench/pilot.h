@@ -80,6 +80,7 @@ class Pilot {
   uint32_t activity_number_ = 0;
   MonotonicTime activity_start_time_;
   MonotonicTime activity_end_time_;
+  MonotonicTime next_update_time_;
   bool is_first_activity_ = true;
   bool is_changing_clock_ = false;
   MonotonicTime sync_time_ = kNever;

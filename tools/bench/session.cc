@@ -52,10 +52,12 @@ bool is_server_failure(const v1::Reply& reply) {
          code == v1::RATE_LIMITED || code == v1::LIMIT_EXCEEDED;
 }
 
-Session::Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter)
+Session::Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter, BotNetwork& network)
     : environment_(environment),
       bot_(bot),
       meter_(meter),
+      network_(network),
+      acknowledged_updates_(environment.shared.get_acknowledged_updates()[bot.index]),
       random_(environment.plan.seed, kFirstSessionStream + bot.index),
       ship_(environment.ids.ships[bot.index]),
       payload_(environment.plan.scenario.universe.payload_bytes, '\0') {
@@ -79,6 +81,13 @@ std::span<const VesselId> Session::get_imported_vessels() const {
 void Session::set_online(bool is_online) {
   if (std::exchange(is_online_, is_online) == is_online) return;
   meter_.get_progress().online_count += is_online ? 1 : -1;
+}
+
+void Session::prefetch_update_state() const {
+  prefetch_object(&bot_);
+  prefetch_bytes(payload_.data(), payload_.size());
+  prefetch_object(&client_->get_settings());
+  network_.prefetch_connection();
 }
 
 v1::Request& Session::prepare_update(VesselId vessel, const Motion& motion, uint64_t attitude,

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "bench/bot_network.h"
 #include "bench/cluster_time_estimator.h"
 #include "bench/impaired_connection.h"
 #include "bench/meter.h"
@@ -45,7 +46,7 @@ struct BotEnvironment {
 // loop must not run after its destruction.
 class Session {
  public:
-  Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter);
+  Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter, BotNetwork& network);
 
   BotEnvironment& get_environment() const { return environment_; }
   const Plan& get_plan() const { return environment_.plan; }
@@ -62,11 +63,12 @@ class Session {
   void set_ship(VesselId ship) { ship_ = ship; }
   std::span<const VesselId> get_imported_vessels() const;
   Meter& get_meter() const { return meter_; }
+  const BotNetwork& get_network() const { return network_; }
   Random& get_random() { return random_; }
   MonotonicTime get_time() const { return environment_.loop.get_time(); }
 
-  void start_client(Network& network, ClientOptions options, ClientListener& listener) {
-    client_.emplace(environment_.loop, network, std::move(options), &listener);
+  void start_client(ClientOptions options, ClientListener& listener) {
+    client_.emplace(environment_.loop, network_, std::move(options), &listener);
   }
   bool has_client() const { return client_.has_value(); }
   Client& get_client() { return *client_; }
@@ -78,13 +80,18 @@ class Session {
   // Runs task(time) at `time` unless the run is stopping, and records how late it ran.
   template <typename Function>
   void schedule_task(MonotonicTime time, Function task) {
-    const Duration delay = std::max<Duration>(time - get_time(), 0s);
-    environment_.loop.start_timer(delay, [this, time, task = std::move(task)]() mutable {
-      prefetch_bytes(this, sizeof(*this));
-      if (environment_.is_stopping) return;
-      meter_.record_lag(get_time() - time);
-      task(time);
+    start_timer(time, [this, time, task = std::move(task)]() mutable {
+      if (begin_task(time)) task(time);
     });
+  }
+  // The two halves of schedule_task(). The second returns false if the task must not run.
+  void start_timer(MonotonicTime time, Task task) {
+    environment_.loop.start_timer(std::max<Duration>(time - get_time(), 0s), std::move(task));
+  }
+  bool begin_task(MonotonicTime time) {
+    if (environment_.is_stopping) return false;
+    meter_.record_lag(get_time() - time);
+    return true;
   }
 
   // Sends a request, and times its reply from `scheduled_time`, by default as the wait of its kind.
@@ -94,14 +101,14 @@ class Session {
                     std::optional<Wait> wait = {}) {
     send_timed_request(make_request(std::move(message)), scheduled_time, std::move(on_reply), wait);
   }
+  // A hint that an update follows, after other work.
+  void prefetch_update_state() const;
   // Fills BotEnvironment::update_request. The caller sends it, and calls record_update_reply().
   v1::Request& prepare_update(VesselId vessel, const Motion& motion, uint64_t attitude,
                               MonotonicTime scheduled_time);
   void record_update_reply(const v1::Reply& reply, MonotonicTime scheduled_time);
-  // Tells the viewers in all workers that `update` is due.
-  void publish_update(VesselId vessel, const AcknowledgedUpdate& update) {
-    meter_.find_acknowledged_updates(bot_.index)->add_update(vessel, update);
-  }
+  // They tell the viewers in all workers which updates are due.
+  AcknowledgedUpdates& get_acknowledged_updates() const { return acknowledged_updates_; }
   // Records the write gap that is open, if any.
   void close_write_gap();
 
@@ -114,6 +121,8 @@ class Session {
   BotEnvironment& environment_;
   const BotPlan& bot_;
   Meter& meter_;
+  BotNetwork& network_;
+  AcknowledgedUpdates& acknowledged_updates_;
   Random random_;
   VesselId ship_;
   std::optional<Client> client_;

@@ -196,8 +196,10 @@ void ViewMeter::count_missing_updates(VesselId id, ViewedVessel& vessel, Monoton
   if (updates == nullptr) return;
   const UniverseTime max_stamp =
       universe_time_ + std::chrono::floor<Milliseconds>(due_time - update_time_);
-  const auto due = updates->find_newest(id, max_stamp, due_time);
-  if (!due || due->sequence <= vessel.sequence) return;
+  // The stamps of a vessel never decrease.
+  if (vessel.stamp > max_stamp) return;
+  const auto due = updates->find_newest(id, vessel.sequence, max_stamp, due_time);
+  if (!due) return;
   Wait wait = due->subspace < subspace_ ? Wait::kCorrection : Wait::kUpdateDelivery;
   if (due->subspace > subspace_) {
     if (exact_retention_ > 0ms && due_time - due->acknowledgement_time > exact_retention_) return;

@@ -105,6 +105,8 @@ class Worker {
     for (MonotonicTime now = loop_.get_time(); now < deadline; now = loop_.get_time()) {
       for (; next_sample_time_ <= now && !environment_.is_stopping;
            next_sample_time_ += kViewSampleInterval / std::ssize(bots_)) {
+        bots_[(sample_count_ + 2) % bots_.size()].prefetch_samples(0);
+        bots_[(sample_count_ + 1) % bots_.size()].prefetch_samples(1);
         bots_[sample_count_++ % bots_.size()].take_samples(now);
       }
       for (Meter& meter : meters_) meter.set_time(now);

@@ -9,6 +9,7 @@
 #include "client/requests.h"
 #include "client/subscriptions.h"
 #include "client/view_mirror.h"
+#include "common/prefetch.h"
 
 namespace subspace {
 
@@ -53,6 +54,8 @@ class Client final : private ClusterLink::Owner {
     return link_.get_advertised_addresses();
   }
   size_t get_unanswered_count() const { return requests_.get_size(); }
+  // A hint that a frame follows, which may answer the oldest request.
+  void prefetch_oldest_request() const { prefetch_object(requests_.find_oldest()); }
 
   // The methods below are meaningful from the first Welcome on.
 

@@ -17,8 +17,9 @@ class FrameParser {
   // `storage`. An error ends the connection.
   virtual StatusOr<v1::ServerFrame*> parse_frame(std::string_view bytes,
                                                  StackMessage<v1::ServerFrame>& storage) = 0;
-  // A hint that parse_frame() follows.
-  virtual void prefetch_state() const {}
+  // A hint that parse_frame() follows: for the parser itself at `level` 0, and what it points to
+  // at 1.
+  virtual void prefetch_state(int /*level*/) const {}
 };
 
 }  // namespace subspace

@@ -80,7 +80,7 @@ bool NodeConnection::confirm_silence(Duration timeout, Duration lateness) {
 }
 
 void NodeConnection::prefetch_input_state(int level) const {
-  if (level == 1 && parser_ != nullptr) parser_->prefetch_state();
+  if (level > 0 && parser_ != nullptr) parser_->prefetch_state(level - 1);
   if (level > 0) return;
   prefetch_object(this);
   __builtin_prefetch(parser_);
