@@ -29,7 +29,7 @@ class ViewDecoderComparison {
     SUBSPACE_CHECK(std::ssize(workspace_.versions) == expected->view().versions_size());
     size_t index = 0;
     for (const v1::VesselVersion& version : expected->view().versions()) {
-      SUBSPACE_CHECK(*workspace_.digests[index] == make_digest(version));
+      SUBSPACE_CHECK(workspace_.digests[index]->value == make_digest(version));
       compare_version(*workspace_.versions[index++], version);
     }
     v1::ServerFrame remainder = *expected;

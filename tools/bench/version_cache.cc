@@ -129,7 +129,7 @@ void VersionCache::describe_version(const v1::VesselVersion& message,
     version.attributes_hash = hash_bytes(version.attributes);
     version.definition_key = make_definition_key(message.attributes().definition_hash());
   }
-  if (computes_digests_) version.digest = make_digest(message, checker::Form::kOriginal);
+  if (computes_digests_) version.digest = {make_digest(message, checker::Form::kOriginal)};
 }
 
 }  // namespace subspace::bench

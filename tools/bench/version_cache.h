@@ -15,32 +15,29 @@ namespace subspace::bench {
 
 class VersionCache;
 
-// What a version was decoded from, and the first cache line of a DecodedVersion.
-struct VersionHeader {
+// What the meters, the record and later differences need of a version. Bots share it. The fields
+// are in the order of how often they are read.
+struct alignas(64) DecodedVersion {
+  const VersionFields& get_fields() const { return base.fields; }
+  std::string_view get_payload() const { return {base.payload.data(), base.payload.size()}; }
+
   VersionCache* cache = nullptr;
   // Of the encoded bytes, and of the base if they have a difference. Zero while it is unused.
   uint64_t encoding_hash = 0;
   uint64_t base_hash = 0;
-  // Of the decoded fields and payload, and of the attributes if it has them.
+  // Of the decoded fields and payload.
   uint64_t state_hash = 0;
-  uint64_t attributes_hash = 0;
-  // make_definition_key() of the attributes' definition_hash.
-  uint64_t definition_key = 0;
   mutable uint32_t reference_count = 0;
   bool has_attributes = false;
   // Its write_kind is WRITE_KIND_UPDATE.
   bool is_update = false;
-};
-
-// What the meters, the record and later differences need of a version. Bots share it.
-struct alignas(64) DecodedVersion : VersionHeader {
-  const VersionFields& get_fields() const { return base.fields; }
-  std::string_view get_payload() const { return {base.payload.data(), base.payload.size()}; }
-
-  checker::VersionDigest digest;
+  checker::SharedDigest digest;
   DifferenceBase base;
-  // Encoded. Valid if `has_attributes`.
+  // The rest is valid if `has_attributes`. They are encoded.
   std::string attributes;
+  uint64_t attributes_hash = 0;
+  // make_definition_key() of their definition_hash.
+  uint64_t definition_key = 0;
 };
 
 using VersionPointer = boost::intrusive_ptr<const DecodedVersion>;

@@ -38,6 +38,13 @@ struct VersionDigest {
   uint32_t event_hash = 0;
 };
 
+// One that several clients of a recorder receive. Their records then refer to its first copy.
+struct SharedDigest {
+  VersionDigest value;
+  // Set by the recorder: the position of its newest copy among the stream's versions, from 1.
+  mutable uint64_t copy_number = 0;
+};
+
 struct ChatDigest {
   uint64_t channel_hash = 0;
   uint64_t sequence = 0;

@@ -14,9 +14,9 @@
 namespace subspace::checker {
 
 class StreamWriter;
-struct VersionDigest;
+struct SharedDigest;
 
-using ViewDigests = std::vector<const VersionDigest*>;
+using ViewDigests = std::vector<const SharedDigest*>;
 
 // Real time. All recorders of one record must read the same clock.
 using TimeSource = std::function<MonotonicTime()>;

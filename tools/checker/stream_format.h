@@ -13,7 +13,9 @@
 namespace subspace::checker {
 
 inline constexpr std::string_view kStreamMagic = "subspace-record\n";
-inline constexpr uint64_t kStreamFormatVersion = 3;
+inline constexpr uint64_t kStreamFormatVersion = 4;
+// It differs only in having no repeated versions.
+inline constexpr uint64_t kOldestStreamFormatVersion = 3;
 
 enum class EntryType : uint8_t {
   // A v1::Login without its token. Connections are indexed in the order of these entries.
@@ -54,6 +56,11 @@ inline constexpr int kViewStatusShift = 2;
 inline constexpr uint64_t kVersionHasAttributes = 1;
 inline constexpr uint64_t kVersionHasEventHash = 2;
 inline constexpr int kVersionKindShift = 2;
+// A first varint from this value on is the whole entry. It repeats the version that is as many
+// before the stream's newest as the varint exceeds this value. Repetitions do not count.
+inline constexpr uint64_t kFirstRepetition = 256;
+// How many of the newest versions can be repeated.
+inline constexpr uint64_t kRepetitionWindow = 1 << 16;
 
 // The flags of an update. With a plan, a v1::FlightPlan follows its motion.
 inline constexpr uint64_t kUpdateIsLanded = 1;

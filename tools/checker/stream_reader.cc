@@ -88,6 +88,7 @@ class EntryDecoder {
 
   VersionDigest read_version(int64_t base_time) {
     const uint64_t flags = input_.read_varint();
+    if (flags >= kFirstRepetition) return repeat_version(flags - kFirstRepetition);
     VersionDigest digest{.vessel_id = input_.read_big_endian<uint64_t>(),
                          .sequence = input_.read_varint(),
                          .kind = static_cast<v1::WriteKind>(flags >> kVersionKindShift),
@@ -97,7 +98,15 @@ class EntryDecoder {
     }
     if ((flags & kVersionHasEventHash) != 0) digest.event_hash = input_.read_big_endian<uint32_t>();
     digest.stamp = subtract_wrapping(base_time, input_.read_signed_varint());
-    return digest;
+    if (recent_versions_.size() < kRepetitionWindow) recent_versions_.emplace_back();
+    return recent_versions_[version_count_++ % kRepetitionWindow] = digest;
+  }
+
+  VersionDigest repeat_version(uint64_t distance) {
+    if (distance < recent_versions_.size())
+      return recent_versions_[(version_count_ - 1 - distance) % kRepetitionWindow];
+    is_malformed_ = true;
+    return {};
   }
 
   void read_view() {
@@ -200,6 +209,9 @@ class EntryDecoder {
   std::vector<Motion> motions_;
   v1::FlightPlan plan_;
   int64_t retained_stamp_ = 0;
+  // A ring.
+  std::vector<VersionDigest> recent_versions_;
+  uint64_t version_count_ = 0;
   RecordedFrame frame_;
 };
 
@@ -210,10 +222,11 @@ Status read_stream(const Stream& stream, StreamVisitor& visitor) {
   if (input.read_bytes(kStreamMagic.size()) != kStreamMagic) {
     return absl::InvalidArgumentError(fmt::format("{} is not a record stream", stream.name));
   }
-  if (const uint64_t version = input.read_varint(); version != kStreamFormatVersion) {
+  if (const uint64_t version = input.read_varint();
+      version < kOldestStreamFormatVersion || version > kStreamFormatVersion) {
     return absl::InvalidArgumentError(
-        fmt::format("{} has format version {}, but this program reads version {}", stream.name,
-                    version, kStreamFormatVersion));
+        fmt::format("{} has format version {}, but this program reads versions {} to {}",
+                    stream.name, version, kOldestStreamFormatVersion, kStreamFormatVersion));
   }
   BlockDecompressor decompressor;
   EntryDecoder decoder(visitor);

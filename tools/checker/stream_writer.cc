@@ -114,7 +114,11 @@ void StreamWriter::append_version(const v1::VesselVersion& version, int64_t base
 }
 
 void StreamWriter::append_digest(const VersionDigest& digest, int64_t base_time) {
-  append_varint(buffer_, static_cast<uint64_t>(digest.kind) << kVersionKindShift |
+  ++version_count_;
+  // No valid kind is as high.
+  const uint64_t kind =
+      std::min<uint64_t>(digest.kind, (kFirstRepetition - 1) >> kVersionKindShift);
+  append_varint(buffer_, kind << kVersionKindShift |
                              (digest.attributes_hash != 0 ? kVersionHasAttributes : 0) |
                              (digest.event_hash != 0 ? kVersionHasEventHash : 0));
   append_big_endian(buffer_, digest.vessel_id);
@@ -124,6 +128,14 @@ void StreamWriter::append_digest(const VersionDigest& digest, int64_t base_time)
   if (digest.event_hash != 0) append_big_endian(buffer_, digest.event_hash);
   // Last, because the bytes before it are the same for all receivers and compress as one match.
   append_signed_varint(buffer_, subtract_wrapping(base_time, digest.stamp));
+}
+
+void StreamWriter::append_shared_digest(const SharedDigest& digest, int64_t base_time) {
+  const uint64_t distance = version_count_ - digest.copy_number;
+  if (digest.copy_number != 0 && distance < kRepetitionWindow)
+    return append_varint(buffer_, kFirstRepetition + distance);
+  append_digest(digest.value, base_time);
+  digest.copy_number = version_count_;
 }
 
 void StreamWriter::append_view(const v1::ViewUpdate& view, const ViewDigests* digests,
@@ -136,7 +148,7 @@ void StreamWriter::append_view(const v1::ViewUpdate& view, const ViewDigests* di
   if (view.has_cut_distance_m()) append_varint(buffer_, view.cut_distance_m());
   if (digests != nullptr) {
     append_varint(buffer_, digests->size());
-    for (const VersionDigest* digest : *digests) append_digest(*digest, universe_time);
+    for (const SharedDigest* digest : *digests) append_shared_digest(*digest, universe_time);
   } else {
     append_varint(buffer_, view.versions().size());
     for (const v1::VesselVersion& version : view.versions()) append_version(version, universe_time);

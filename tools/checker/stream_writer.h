@@ -44,6 +44,7 @@ class StreamWriter {
   void append_update(uint64_t request_id, const v1::Update& update, Connection& connection);
   void append_version(const v1::VesselVersion& version, int64_t base_time);
   void append_digest(const VersionDigest& digest, int64_t base_time);
+  void append_shared_digest(const SharedDigest& digest, int64_t base_time);
   void append_view(const v1::ViewUpdate& view, const ViewDigests* digests, int64_t universe_time);
   void append_reply(const v1::Reply& reply, const Connection& connection);
   void append_chat(FrameField field, const v1::ChatMessage& message);
@@ -52,6 +53,7 @@ class StreamWriter {
   std::unique_ptr<BlockSink> sink_;
   MonotonicTime previous_time_;
   int64_t retained_stamp_ = 0;
+  uint64_t version_count_ = 0;
   uint32_t connection_count_ = 0;
   std::string buffer_;
 };

@@ -303,9 +303,9 @@ TEST(RecordFormatTest, RefusesUnknownVersionAndTruncatedEntry) {
   EXPECT_TRUE(check_record({{"stream", bytes}}, {}).ok());
   bytes.pop_back();
   EXPECT_EQ(check_record({{"stream", bytes}}, {}).status().code(), absl::StatusCode::kDataLoss);
-  bytes[bytes.find('\n') + 1] = 4;
+  bytes[bytes.find('\n') + 1] = 5;
   EXPECT_EQ(check_record({{"stream", bytes}}, {}).status().message(),
-            "stream has format version 4, but this program reads version 3");
+            "stream has format version 5, but this program reads versions 3 to 4");
 }
 
 TEST(RecordFormatTest, RefusesRecordWithoutReadBack) {
