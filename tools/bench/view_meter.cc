@@ -8,6 +8,7 @@ namespace {
 // Above the relative speed of two ships that manoeuvre around one site.
 constexpr double kMinCrossingSpeedMS = 150;
 constexpr Duration kRankingInterval = 500ms;
+constexpr size_t kPrefetchDistance = 6;
 constexpr Milliseconds kMovingTimeout = 10s;
 constexpr Milliseconds kUsualFarLag = 1s;
 // A vessel may have become far since it was last ranked, so an update is certainly overdue only
@@ -74,11 +75,9 @@ void ViewMeter::measure_update(const v1::ViewUpdate& update,
   exact_retention_ = viewer.exact_retention;
   apply_degradation(update, viewer);
 
-  meter_.add_count(Counter::kDeliveries, versions.size());
-  for (const VersionPointer& version : versions) vessels_.prefetch(version->get_fields().vessel);
   for (const uint64_t id : update.left_vessel_ids()) vessels_.prefetch(VesselId(id));
-  RelativeLocator locator(viewer);
-  for (const VersionPointer& version : versions) measure_version(*version, viewer, locator);
+  meter_.add_count(Counter::kDeliveries, versions.size());
+  measure_versions(versions, viewer);
   if (update.is_landing()) {
     next_ranking_time_ = viewer.now;
     std::vector<VesselId> omitted_ids;
@@ -121,6 +120,17 @@ void ViewMeter::apply_degradation(const v1::ViewUpdate& update, const ViewerStat
   const size_t size = is_degraded_ ? update.degradation().near_set_size() : viewer.near_set_size;
   far_lag_ = std::max(Milliseconds(update.degradation().far_lag_ms()), kUsualFarLag);
   if (size < std::exchange(near_set_size_, size)) rank_moving_vessels(viewer.now);
+}
+
+void ViewMeter::measure_versions(std::span<const VersionPointer> versions,
+                                 const ViewerState& viewer) {
+  RelativeLocator locator(viewer);
+  size_t prefetched_count = 0;
+  for (size_t index = 0; index < versions.size(); ++index) {
+    while (prefetched_count < std::min(index + kPrefetchDistance, versions.size()))
+      vessels_.prefetch(versions[prefetched_count++]->get_fields().vessel);
+    measure_version(*versions[index], viewer, locator);
+  }
 }
 
 void ViewMeter::measure_version(const DecodedVersion& version, const ViewerState& viewer,

@@ -67,10 +67,12 @@ class ViewMeter {
 
   bool has_far_vessels() const { return moving_count_ >= near_set_size_; }
   void visit_vessels(auto visit) {
-    vessels_.visit_entries(
-        [&](VesselId id, const ViewedVessel&) { visit(id, *vessels_.find(id)); });
+    vessels_.visit_entries([&](VesselId id, const ViewedVessel& vessel) {
+      visit(id, const_cast<ViewedVessel&>(vessel));
+    });
   }
   void apply_degradation(const v1::ViewUpdate& update, const ViewerState& viewer);
+  void measure_versions(std::span<const VersionPointer> versions, const ViewerState& viewer);
   void measure_version(const DecodedVersion& version, const ViewerState& viewer,
                        RelativeLocator& locator);
   void measure_delivery(const UpdateTag& tag, const ViewedVessel& previous,
