@@ -107,6 +107,8 @@ Json describe_windows(std::span<const Sample> samples) {
          {"server_memory_bytes", last.server.memory_bytes},
          {"steal_cores", compute_ratio(last.steal_time_s - first.steal_time_s, elapsed_s)},
          {"bot_cpu_cores", compute_ratio(last.bots.cpu_s - first.bots.cpu_s, elapsed_s)},
+         {"busiest_bot_cpu_cores",
+          round_value(find_busiest_process_cores(first.bots, last.bots, elapsed_s))},
          {"threads", describe_threads(first.server.threads, last.server.threads, elapsed_s)}});
   }
   return windows;

@@ -24,6 +24,18 @@ uint64_t read_memory_bytes(pid_t pid) {
 
 }  // namespace
 
+double find_busiest_process_cores(const ProcessUsage& first, const ProcessUsage& last,
+                                  double elapsed_s) {
+  std::map<uint32_t, double> cpu_s_by_node;
+  for (const auto& [usage, sign] : {std::pair{&first, -1}, {&last, 1}}) {
+    for (const auto& [key, times] : usage->threads)
+      cpu_s_by_node[key.node] += sign * (times[ThreadState::kUser] + times[ThreadState::kKernel]);
+  }
+  double max_cpu_s = 0;
+  for (const auto& [node, cpu_s] : cpu_s_by_node) max_cpu_s = std::max(max_cpu_s, cpu_s);
+  return max_cpu_s / elapsed_s;
+}
+
 ProcessUsage ProcessMonitor::sample_usage(const std::vector<MonitoredProcess>& processes) {
   ProcessUsage usage{.threads = thread_monitor_.sample_usage(processes)};
   for (const MonitoredProcess& process : processes) {

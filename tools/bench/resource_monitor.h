@@ -19,6 +19,10 @@ struct ProcessUsage {
   ThreadUsage threads;
 };
 
+// The CPU time per second of the process that used the most between two samples.
+double find_busiest_process_cores(const ProcessUsage& first, const ProcessUsage& last,
+                                  double elapsed_s);
+
 // Sums the usage of a changing set of processes.
 class ProcessMonitor {
  public:

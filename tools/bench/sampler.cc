@@ -55,9 +55,11 @@ std::string format_progress(const Sample& previous, const Sample& current) {
     return static_cast<double>(current.counts[counter] - previous.counts[counter]) / elapsed_s;
   };
   std::string line = fmt::format(
-      "{} players, {} subspaces, {:.0f} updates/s, {:.0f} deliveries/s, bots {:.2f} cores",
+      "{} players, {} subspaces, {:.0f} updates/s, {:.0f} deliveries/s, bots {:.2f} cores (busiest "
+      "{:.2f})",
       current.online_count, current.subspace_count, get_rate(Counter::kUpdates),
-      get_rate(Counter::kDeliveries), (current.bots.cpu_s - previous.bots.cpu_s) / elapsed_s);
+      get_rate(Counter::kDeliveries), (current.bots.cpu_s - previous.bots.cpu_s) / elapsed_s,
+      find_busiest_process_cores(previous.bots, current.bots, elapsed_s));
   if (current.server.cpu_s == 0) return line;
   return line + fmt::format(", server {:.2f} cores, {} MiB",
                             (current.server.cpu_s - previous.server.cpu_s) / elapsed_s,

@@ -7,6 +7,7 @@
 
 #include "bench/bot.h"
 #include "bench/recording.h"
+#include "bench/worker_assignment.h"
 #include "net/datagram_network.h"
 
 namespace subspace::bench {
@@ -19,10 +20,6 @@ constexpr Duration kStartPollInterval = 10ms;
 constexpr Duration kMinIterationInterval = 500us;
 constexpr Duration kViewSampleInterval = 1s;
 constexpr Duration kDrainTimeout = 10s;
-// A worker runs blocks of consecutive bots. The members of a crew receive the same versions, which
-// are then decoded once, and compress to one copy in the worker's record.
-constexpr size_t kMaxBlockSize = 64;
-constexpr size_t kMinBlocksPerWorker = 32;
 
 // One pair of addresses has only about 28,000 ports, so each worker uses its own source address.
 std::string select_source_host(const ClusterAccess& access, size_t worker_index) {
@@ -78,21 +75,16 @@ class Worker {
 
  private:
   Status create_bots() {
-    const Plan& plan = input_.plan;
     SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_bot_tls_context());
     const TcpOptions options{.tls = std::move(tls),
                              .source_host = select_source_host(input_.access, index_),
                              .connections_per_udp_socket = input_.bots_per_udp_socket};
     datagram_network_ = make_datagram_network(loop_, options);
     tcp_network_ = make_tcp_network(loop_, options);
-    const size_t worker_count = input_.shared.get_worker_count();
-    const size_t block_size = std::clamp<size_t>(
-        plan.count_local_bots() / (worker_count * kMinBlocksPerWorker), 1, kMaxBlockSize);
-    size_t local_index = 0;
-    for (const BotPlan& bot : plan.bots) {
-      if (!plan.is_local_bot(bot) || local_index++ / block_size % worker_count != index_) continue;
-      bots_.emplace_back(environment_, bot, meters_[bot.cohort_index],
-                         bot.uses_datagrams ? *datagram_network_ : *tcp_network_,
+    for (const BotPlan* bot :
+         list_worker_bots(input_.plan, index_, input_.shared.get_worker_count())) {
+      bots_.emplace_back(environment_, *bot, meters_[bot->cohort_index],
+                         bot->uses_datagrams ? *datagram_network_ : *tcp_network_,
                          recording_.add_observer(&decoding_.digests));
     }
     const MonotonicTime ramp_start_time = loop_.get_time();

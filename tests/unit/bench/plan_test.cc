@@ -7,6 +7,7 @@
 
 #include "bench/outage_cohorts.h"
 #include "bench/vessels.h"
+#include "bench/worker_assignment.h"
 #include "model/version.h"
 #include "orbit/trajectory.h"
 
@@ -24,6 +25,27 @@ Plan make_steady_plan(double scale, uint64_t seed = 1) {
 double get_distance_m(const Site& site, const Motion& motion, UniverseTime time) {
   return norm(propagate(SolarSystem::get_built_in(), motion, time).position -
               site.get_state(time).position);
+}
+
+TEST(PlanTest, WorkersGetEqualPartsOfEachCohort) {
+  constexpr size_t kWorkerCount = 11;
+  for (const double scale : {0.0002, 0.003, 0.2}) {
+    Scenario scenario = read_scenario("scenarios/storm.toml").value();
+    scale_scenario(scale, scenario);
+    const Plan plan = make_plan(std::move(scenario), 1);
+    std::set<const BotPlan*> assigned_bots;
+    for (size_t worker_index = 0; worker_index < kWorkerCount; ++worker_index) {
+      const std::vector<const BotPlan*> bots = list_worker_bots(plan, worker_index, kWorkerCount);
+      EXPECT_FALSE(bots.empty());
+      for (const BotPlan* bot : bots) EXPECT_TRUE(assigned_bots.insert(bot).second);
+      for (size_t index = 0; index < plan.scenario.cohorts.size(); ++index) {
+        const auto share =
+            std::ranges::count(plan.bots, index, &BotPlan::cohort_index) / double{kWorkerCount};
+        EXPECT_NEAR(std::ranges::count(bots, index, &BotPlan::cohort_index), share, 1);
+      }
+    }
+    EXPECT_EQ(assigned_bots.size(), plan.bots.size());
+  }
 }
 
 TEST(PlanTest, SteadyHasTheReferencePopulationAndUpdateRate) {
