@@ -4,10 +4,10 @@
 #include <cstring>
 
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "net/hmac.h"
 
 namespace subspace {
 namespace {
@@ -101,9 +101,8 @@ void TlsRecordCipher::expand_secret(std::string_view label, std::span<uint8_t> o
   append_length_prefixed(input, "");
   input.push_back(1);
   std::array<uint8_t, EVP_MAX_MD_SIZE> block;
-  SUBSPACE_CHECK(HMAC(kSuites[suite_ - kFirstSuite].get_digest(), secret_.data(), secret_size_,
-                      reinterpret_cast<const uint8_t*>(input.data()), input.size(), block.data(),
-                      nullptr) != nullptr);
+  compute_hmac(kSuites[suite_ - kFirstSuite].get_digest(), std::span(secret_).first(secret_size_),
+               input, block);
   std::copy_n(block.begin(), output.size(), output.begin());
   OPENSSL_cleanse(block.data(), block.size());
 }

@@ -1,13 +1,13 @@
 #include "bench/unverified_handshake.h"
 
 #include <fmt/core.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <openssl/ssl.h>
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "net/hmac.h"
 #include "net/openssl.h"
 
 // Section numbers are those of RFC 8446.
@@ -42,8 +42,7 @@ Secret compute_hash(std::string_view text) {
 
 Secret compute_hmac(const Secret& key, std::string_view text) {
   Secret digest;
-  SUBSPACE_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), to_bytes(text), text.size(),
-                      digest.data(), nullptr) != nullptr);
+  subspace::compute_hmac(EVP_sha256(), key, text, digest);
   return digest;
 }
 
