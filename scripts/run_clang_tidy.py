@@ -20,6 +20,8 @@ BUILD_DIRECTORY = Path("build/release")
 CLANG_TIDY = [
     "clang-tidy-19", "--quiet", "--config-file=.clang-tidy", "--extra-arg=-ferror-limit=0",
     "--extra-arg=-Wno-unknown-warning-option", "--extra-arg=-fno-caret-diagnostics",
+    # The release build has no fuzzers, so they get the flags of some other file.
+    *(f"--extra-arg=-I{Path(directory).resolve()}" for directory in ("tools", "clients/cpp")),
 ]
 
 Flags = tuple[str, ...]
