@@ -204,8 +204,10 @@ bool FeedLoader::run_contact_step(Backlog& backlog) {
 }
 
 bool FeedLoader::run_fetch_step(Backlog& backlog) {
-  // A fetch has several times the versions of a contact, and those of this backlog are seldom due.
-  if (&backlog == &large_backlog_ && !backlog.contacts.is_empty() &&
+  // The fetches of this backlog are long and seldom due, and landings share their reader and
+  // credit.
+  if (&backlog == &large_backlog_ &&
+      !(backlog.contacts.is_empty() && small_backlog_.fetches.is_empty()) &&
       reader_.get_unfinished_fetch_count() >= kFetchesPerStep)
     return false;
   size_t count = 0;

@@ -8,6 +8,7 @@ namespace subspace {
 namespace {
 
 constexpr Milliseconds kFetchSpan = 6s;
+constexpr Milliseconds kShortFetchSpan = lag::kFetchLead;
 // Viewers in the writer's subspace need a live version at once; any others can fetch it again.
 constexpr Duration kLiveRetention = 300ms;
 constexpr Duration kFetchedRetention =
@@ -217,17 +218,18 @@ void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
     vessel.trailed_until = loop_.get_time() + kFetchedRetention;
 }
 
-void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start, bool has_low_priority) {
+void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start, FetchKind kind) {
   const auto covers_start = [&](TimeInterval pending) { return pending.contains(start); };
   if (std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
-  vessel.pending_fetches.push_front({start, start + kFetchSpan});
+  const UniverseTime end = start + (kind == FetchKind::kShort ? kShortFetchSpan : kFetchSpan);
+  vessel.pending_fetches.push_front({start, end});
   Feed* feed = feeds_.find_feed(vessel.id);
   if (feed == nullptr) return;
   internal::Fetch& fetch = *feeds_.get_request(*feed).add_fetches();
   fetch.set_vessel_id(vessel.id.value);
-  fetch.set_has_low_priority(has_low_priority);
+  fetch.set_has_low_priority(kind == FetchKind::kLowPriority);
   fetch.set_start_time(start.value);
-  fetch.set_end_time((start + kFetchSpan).value);
+  fetch.set_end_time(end.value);
 }
 
 void VesselCache::repeat_fetches(const Feed& feed) {
