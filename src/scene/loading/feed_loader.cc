@@ -153,7 +153,7 @@ bool FeedLoader::run_query_step(Backlog& backlog) {
   SceneLimits limits;
   if (const std::optional<double> radius_m = search.get_next_radius()) {
     tube.radius_m = *radius_m;
-    limits = {std::max<size_t>(scene->member_limit, 1), backlog.query_size};
+    limits = {search.get_member_limit(), backlog.query_size};
     ++context_.statistics.scene_query_count;
   } else {
     SUBSPACE_COUNT_PATH("boundary_scene_queried");
@@ -297,9 +297,9 @@ ServedSubscription* FeedLoader::dequeue_subscription(SubscriptionQueue& queue) {
 }
 
 void FeedLoader::start_search(ServedSubscription& scene, SizeClass size_class) {
-  if (context_.statistics.member_count > kMembershipBudget)
-    scene.member_limit = std::min(scene.member_limit, kMemberLimitOverBudget);
-  scene.state = Searching{RadiusSearch(scene.tube.radius_m, scene.member_limit)};
+  const bool is_over_budget = context_.statistics.member_count > kMembershipBudget;
+  if (is_over_budget) scene.member_limit = std::min(scene.member_limit, kMemberLimitOverBudget);
+  scene.state = Searching{RadiusSearch(scene.tube.radius_m, scene.member_limit, !is_over_budget)};
   enqueue_subscription(&Backlog::queries, scene, size_class);
 }
 

@@ -1,6 +1,9 @@
 #include "scene/loading/radius_search.h"
 
 #include <cmath>
+#include <utility>
+
+#include "common/path_counter.h"
 
 namespace subspace {
 namespace {
@@ -9,19 +12,28 @@ constexpr int kMaxQueryCount = 6;
 // The accepted member counts, as multiples of the limit.
 constexpr double kMinFill = 0.85;
 constexpr double kMaxFill = 1.4;
+constexpr double kMinUsefulRadiusM = 1;
+constexpr size_t kRaisedLimitFactor = 3;
 
 }  // namespace
 
 void RadiusSearch::add_result(SceneContacts result) {
+  if (std::exchange(may_raise_limit_, false) && result.radius_m < kMinUsefulRadiusM &&
+      result.contacts.size() >= member_limit_) {
+    SUBSPACE_COUNT_PATH("scene_limit_raised");
+    member_limit_ = kRaisedLimitFactor * result.contacts.size();
+    return;
+  }
+  const auto member_limit = static_cast<double>(member_limit_);
   if (++query_count_ == 1 ||
-      static_cast<double>(result.contacts.size()) >= kMinFill * member_limit_) {
+      static_cast<double>(result.contacts.size()) >= kMinFill * member_limit) {
     radius_m_ = result.radius_m;
     contacts_ = std::move(result.contacts);
   } else {
     sparse_radius_m_ = result.radius_m;
   }
 
-  const double fill = static_cast<double>(contacts_.size()) / member_limit_;
+  const double fill = static_cast<double>(contacts_.size()) / member_limit;
   if (fill <= kMaxFill || query_count_ == kMaxQueryCount) {
     next_radius_m_.reset();
     return;

@@ -218,16 +218,16 @@ void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
     vessel.trailed_until = loop_.get_time() + kFetchedRetention;
 }
 
-void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start, FetchKind kind) {
+void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start, FetchOptions options) {
   const auto covers_start = [&](TimeInterval pending) { return pending.contains(start); };
   if (std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
-  const UniverseTime end = start + (kind == FetchKind::kShort ? kShortFetchSpan : kFetchSpan);
+  const UniverseTime end = start + (options.is_short ? kShortFetchSpan : kFetchSpan);
   vessel.pending_fetches.push_front({start, end});
   Feed* feed = feeds_.find_feed(vessel.id);
   if (feed == nullptr) return;
   internal::Fetch& fetch = *feeds_.get_request(*feed).add_fetches();
   fetch.set_vessel_id(vessel.id.value);
-  fetch.set_has_low_priority(kind == FetchKind::kLowPriority);
+  fetch.set_has_low_priority(options.has_low_priority);
   fetch.set_start_time(start.value);
   fetch.set_end_time(end.value);
 }

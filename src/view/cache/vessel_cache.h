@@ -81,12 +81,11 @@ struct HeldVessel {
 static_assert(sizeof(HeldVessel) <= 128);
 
 // Holds each version once, fetches the missing ones, and evicts those that no viewer needs.
-enum class FetchKind : uint8_t {
-  kOrdinary,
+struct FetchOptions {
   // For a degraded view, or ahead of the time of a large one.
-  kLowPriority,
-  // A large view waits for thousands of these.
-  kShort,
+  bool has_low_priority = false;
+  // For a large view that waits for thousands of them.
+  bool is_short = false;
 };
 
 class VesselCache {
@@ -108,7 +107,7 @@ class VesselCache {
   // A viewer at `time` will need the versions up to the head.
   void retain_for_replay(HeldVessel& vessel, UniverseTime time);
   // Requests a few seconds of versions from `start` on, unless that is already under way.
-  void fetch_versions(HeldVessel& vessel, UniverseTime start, FetchKind kind);
+  void fetch_versions(HeldVessel& vessel, UniverseTime start, FetchOptions options);
   // Makes viewers send the new `feed` the fetches that its predecessor has not answered.
   void repeat_fetches(const Feed& feed);
   void invalidate_heads(const Feed& feed, const internal::MissedWrites& missed);

@@ -113,7 +113,8 @@ void CursorTable::select_version(RowIndex index) {
   set_state(row, selection.is_exact ? RowState::kKnown : RowState::kMissing);
   row.change_time = selection.next_stamp;
   if (row.change_time <= time_) {
-    context_.cache.fetch_versions(*row.vessel, time_, get_fetch_kind(/*is_due=*/true));
+    context_.cache.fetch_versions(*row.vessel, time_,
+                                  {.has_low_priority = is_degraded_, .is_short = is_large()});
     row.change_time = kEndOfTime;
   }
   fetch_ahead(row);
@@ -164,14 +165,8 @@ void CursorTable::fetch_ahead(const Row& row) {
   for (const UniverseTime needed_time : {row.change_time, look_ahead_end_}) {
     if (const std::optional<UniverseTime> gap = row.vessel->timeline.find_gap(needed_time))
       return context_.cache.fetch_versions(*row.vessel, std::max(*gap, row.change_time),
-                                           get_fetch_kind(/*is_due=*/false));
+                                           {.has_low_priority = is_degraded_ || is_large()});
   }
-}
-
-FetchKind CursorTable::get_fetch_kind(bool is_due) const {
-  if (is_degraded_) return FetchKind::kLowPriority;
-  if (!is_large()) return FetchKind::kOrdinary;
-  return is_due ? FetchKind::kShort : FetchKind::kLowPriority;
 }
 
 bool CursorTable::may_have_event(const Row& row) const {

@@ -148,7 +148,6 @@ class CursorTable final : private VesselObserver {
   void set_state(Row& row, RowState state);
   void revise_row(RowIndex index);
   void fetch_ahead(const Row& row);
-  FetchKind get_fetch_kind(bool is_due) const;
   bool may_have_event(const Row& row) const;
   void add_to_event_list(RowIndex index);
   void lower_event_time(UniverseTime time);
