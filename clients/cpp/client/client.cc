@@ -9,12 +9,22 @@ namespace subspace {
 namespace {
 
 constexpr Duration kFirstDownloadAllowance = 4s;
+// Longer than a failover. After a longer outage, all clients' queued updates would arrive at once.
+constexpr Duration kMaxUpdateBacklogAge = 5s;
 
 std::optional<UniverseTime> find_stamp(const v1::Request& request) {
   if (request.has_update()) return UniverseTime(request.update().stamp());
   if (request.has_launch()) return UniverseTime(request.launch().stamp());
   if (request.has_separate()) return UniverseTime(request.separate().stamp());
   return std::nullopt;
+}
+
+uint64_t get_updated_vessel_id(const v1::Request& request) {
+  return request.update().expected_sequence() == 0 ? request.update().vessel_id() : 0;
+}
+
+v1::Error make_replaced_error() {
+  return make_error(v1::UNAVAILABLE, "a later request has replaced this one");
 }
 
 v1::Error make_closed_error(const v1::Error& close_reason) {
@@ -55,6 +65,7 @@ uint64_t Client::send_in_place(v1::Request& request, ReplyHandler on_reply) {
                        .kind = request.kind_case(),
                        .field = encode_request_field(planned ? *planned : request),
                        .stamp = find_stamp(request),
+                       .updated_vessel_id = get_updated_vessel_id(request),
                        .submit_time = loop_.get_time(),
                        .on_reply = std::move(on_reply)};
   if (Refusal refusal = check_request(queued)) {
@@ -139,6 +150,7 @@ void Client::accept_welcome(const v1::Welcome& welcome, bool is_new_epoch) {
     removal_detector_ = {};
   }
   clock_.freeze();
+  connection_loss_time_.reset();
   requests_.rewind();
   subscriptions_.start_restoration();
   removal_detector_.start_connection(loop_.get_time());
@@ -166,6 +178,7 @@ void Client::on_frames_interrupted() {
 }
 
 void Client::on_connection_lost(const v1::Error& reason) {
+  connection_loss_time_ = loop_.get_time();
   clock_.freeze();
   if (has_unanswered_request()) schedule_flush();
   listener_->on_connection_lost(reason);
@@ -251,8 +264,15 @@ void Client::fail_superseded_retries() {
 
 // Handlers may add and remove requests, so each search starts again.
 void Client::fail_replaced_requests(const std::function<bool(const QueuedRequest&)>& is_replaced) {
-  while (const QueuedRequest* request = requests_.find_first(is_replaced)) {
-    fail_request(*request, make_error(v1::UNAVAILABLE, "a later request has replaced this one"));
+  while (const QueuedRequest* request = requests_.find_first(is_replaced))
+    fail_request(*request, make_replaced_error());
+}
+
+// A handler may close the client, which fails the remaining requests.
+void Client::fail_replaced_updates() {
+  for (const uint64_t id : requests_.list_replaced_updates()) {
+    if (const QueuedRequest* request = requests_.find_request(id))
+      fail_request(*request, make_replaced_error());
   }
 }
 
@@ -306,6 +326,7 @@ void Client::flush_requests() {
   expire_requests(now);
   fail_superseded_retries();
   if (!is_connected()) {
+    if (now - connection_loss_time_.value_or(now) >= kMaxUpdateBacklogAge) fail_replaced_updates();
     if (has_unanswered_request()) link_.end_idle_delay();
     return;
   }

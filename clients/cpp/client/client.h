@@ -30,7 +30,8 @@ class Client final : private ClusterLink::Owner {
   // Sends a v1::Request or any of its kinds, such as v1::Dock or v1::CreateAccounts, and returns
   // the request id. Requests wait for a connection, and are retried until
   // ClientOptions::request_timeout. `on_reply` runs once. Any error but OUTCOME_UNKNOWN and an
-  // operator's PARTLY_APPLIED means that the request had no effect.
+  // operator's PARTLY_APPLIED means that the request had no effect. After 5 s without a connection,
+  // an unsent update gets UNAVAILABLE once a later one has the same vessel and stamp.
   template <typename Message>
   uint64_t send(Message message, ReplyHandler on_reply = nullptr) {
     v1::Request request = make_request(std::move(message));
@@ -105,6 +106,7 @@ class Client final : private ClusterLink::Owner {
   void fail_overridden_requests();
   void fail_superseded_retries();
   void fail_replaced_requests(const std::function<bool(const QueuedRequest&)>& is_replaced);
+  void fail_replaced_updates();
   void expire_requests(MonotonicTime now);
   void expire_requests_by_cluster_time();
   Milliseconds get_max_retry_age() const;
@@ -131,6 +133,8 @@ class Client final : private ClusterLink::Owner {
   uint64_t last_update_number_ = 0;
   bool is_flush_posted_ = false;
   std::unique_ptr<v1::Error> close_reason_;
+  // Set from on_connection_lost() until the next Welcome.
+  std::optional<MonotonicTime> connection_loss_time_;
 
   ClusterLink link_;
   DeadlineTimer flush_timer_;

@@ -24,9 +24,14 @@ const QueuedRequest* RequestQueue::find_oldest() const {
   return requests_.empty() ? nullptr : &requests_.begin()->second;
 }
 
-const QueuedRequest* RequestQueue::find_in_flight(uint64_t id) const {
+const QueuedRequest* RequestQueue::find_request(uint64_t id) const {
   const auto position = requests_.find(id);
-  return position != requests_.end() && position->second.is_in_flight ? &position->second : nullptr;
+  return position != requests_.end() ? &position->second : nullptr;
+}
+
+const QueuedRequest* RequestQueue::find_in_flight(uint64_t id) const {
+  const QueuedRequest* request = find_request(id);
+  return request != nullptr && request->is_in_flight ? request : nullptr;
 }
 
 const QueuedRequest* RequestQueue::find_first(
@@ -43,6 +48,22 @@ bool RequestQueue::has_clock_change() const {
     return kind == v1::Request::kWarp || kind == v1::Request::kStopWarp ||
            kind == v1::Request::kSync;
   });
+}
+
+std::vector<uint64_t> RequestQueue::list_replaced_updates() const {
+  std::vector<uint64_t> ids;
+  std::map<uint64_t, const QueuedRequest*> newest_updates;
+  for (const auto& [id, request] : requests_) {
+    if (request.updated_vessel_id == 0 || request.attempt_count > 0) {
+      newest_updates.clear();
+      continue;
+    }
+    const QueuedRequest* previous =
+        std::exchange(newest_updates[request.updated_vessel_id], &request);
+    if (previous != nullptr && previous->stamp == request.stamp) ids.push_back(previous->id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 void RequestQueue::add_request(QueuedRequest request) {

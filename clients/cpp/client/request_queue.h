@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "client/frame_batcher.h"
 #include "client/player_clock.h"
@@ -24,6 +25,8 @@ struct QueuedRequest {
   // Every attempt sends these same bytes.
   std::string field;
   std::optional<UniverseTime> stamp;
+  // Of an Update without expected_sequence. Otherwise zero.
+  uint64_t updated_vessel_id = 0;
   MonotonicTime submit_time;
   ReplyHandler on_reply;
   int attempt_count = 0;
@@ -38,6 +41,7 @@ class RequestQueue {
   size_t get_size() const { return requests_.size(); }
   // These return null if there is no such request.
   const QueuedRequest* find_oldest() const;
+  const QueuedRequest* find_request(uint64_t id) const;
   const QueuedRequest* find_in_flight(uint64_t id) const;
   const QueuedRequest* find_first(Callback<bool(const QueuedRequest&)> predicate) const;
   bool has_scheduled_retry() const { return !retry_ids_.empty(); }
@@ -46,6 +50,9 @@ class RequestQueue {
   // The server owes no answer to a request that it is still receiving.
   bool may_be_uploading() const { return large_in_flight_count_ > 0; }
   bool has_clock_change() const;
+  // The ids, ascending, of the updates that were never sent and would be in effect for no time:
+  // one of the same vessel and stamp follows, with only unconditional updates in between.
+  std::vector<uint64_t> list_replaced_updates() const;
 
   void add_request(QueuedRequest request);
   QueuedRequest take_request(uint64_t id);

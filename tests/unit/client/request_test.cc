@@ -39,6 +39,41 @@ TEST_F(ClientRequestTest, BatchesWithinLimitsAndResendsInOrder) {
   EXPECT_EQ(outcomes_, std::vector(5, kOk));
 }
 
+class QueuedUpdateTest : public ScriptedClusterTest {
+ protected:
+  void queue_during_outage(Duration duration, const std::vector<std::string>& requests) {
+    connect_client();
+    handle_login_ = [](ScriptedSession& session) { session.disconnect(v1::UNAVAILABLE); };
+    sessions_[0].disconnect(v1::UNAVAILABLE);
+    simulation_.run_for(duration);
+    for (const std::string& text : requests) send_request(parse_message<v1::Request>(text));
+    simulation_.run_for(10ms);
+    handle_login_ = [this](ScriptedSession& session) { send_welcome(session); };
+    wait_for_outcomes(requests.size());
+  }
+
+  std::vector<uint64_t> list_received_ids() {
+    std::vector<uint64_t> ids;
+    for (const v1::Request& request : sessions_.back().requests)
+      ids.push_back(request.request_id());
+    return ids;
+  }
+};
+
+TEST_F(QueuedUpdateTest, AllAreSentAfterAFailover) {
+  queue_during_outage(3s, std::vector<std::string>(3, "update { vessel_id: 1 stamp: 5 }"));
+  EXPECT_EQ(outcomes_, std::vector(3, kOk));
+}
+
+TEST_F(QueuedUpdateTest, OnlyTheLastOfAVesselAndStampIsSentAfterALongOutage) {
+  queue_during_outage(6s, {"update { vessel_id: 1 stamp: 4 }", "update { vessel_id: 1 stamp: 5 }",
+                           "update { vessel_id: 2 stamp: 5 }", "update { vessel_id: 1 stamp: 5 }",
+                           "separate { vessel_id: 1 stamp: 5 }", "update { vessel_id: 1 stamp: 5 }",
+                           "update { vessel_id: 1 stamp: 5 expected_sequence: 9 }"});
+  EXPECT_THAT(list_received_ids(), ElementsAre(1, 3, 4, 5, 6, 7));
+  EXPECT_THAT(outcomes_, ElementsAre(v1::UNAVAILABLE, kOk, kOk, kOk, kOk, kOk, kOk));
+}
+
 TEST_F(ClientRequestTest, AttachesAFlightPlanWithoutAViewMirror) {
   options_.mirrors_view = false;
   connect_client();
