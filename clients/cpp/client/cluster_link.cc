@@ -92,6 +92,7 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
   policy_.record_frame_delay(connection.get_frame_delay(), now);
   if (&connection == candidate_.get() && frame.has_welcome()) {
     active_ = std::move(candidate_);
+    policy_.record_welcome(connection.get_address());
     handshake_time_ = connection.get_handshake_time();
     welcome_time_ = now;
     is_reported_connected_ = true;

@@ -20,6 +20,8 @@ constexpr int kMaxTimeoutFactor = 4;
 // again, and a client that gets a request meanwhile should not find a queue of handshakes.
 constexpr int kPoolIdleDelayFactor = 5;
 constexpr Duration kLateFrameRetention = 5s;
+// These take about a second. The whole cluster or the client's own network is then probably down.
+constexpr int kMinOutageFailureCount = 8;
 constexpr size_t kMaxFailedAddresses = 16;
 // After this many advertised nodes have failed, the whole list may be out of date.
 constexpr ptrdiff_t kMaxAdvertisedFailures = 3;
@@ -38,8 +40,14 @@ void FailoverPolicy::record_addresses(const v1::ServerFrame& frame) {
   }
 }
 
+void FailoverPolicy::record_welcome(const std::string& address) {
+  former_address_ = address;
+  failure_count_since_welcome_ = 0;
+}
+
 void FailoverPolicy::record_failure(const std::string& address) {
   ++failure_count_;
+  ++failure_count_since_welcome_;
   std::erase(failed_addresses_, address);
   // Each removed node costs a timeout, so the advertised ones get another turn after each.
   if (!is_advertised(address)) {
@@ -71,6 +79,8 @@ const std::string& FailoverPolicy::choose_address(uint64_t random) const {
   if (failure_count_ == 1 && !standby_address_.empty() &&
       standby_address_ != failed_addresses_.back())
     return standby_address_;
+  // Players who return to their nodes keep their crews together and the nodes evenly loaded.
+  if (is_former_node_due(failure_count_since_welcome_)) return former_address_;
   std::vector<const std::string*> candidates;
   size_t lowest_penalty = std::numeric_limits<size_t>::max();
   const auto add_candidate = [&](const std::string& address, size_t origin_penalty) {
@@ -94,6 +104,11 @@ const std::string& FailoverPolicy::choose_address(uint64_t random) const {
   return *candidates[random % candidates.size()];
 }
 
+bool FailoverPolicy::is_former_node_due(int failure_count) const {
+  return !former_address_.empty() && failure_count >= kMinOutageFailureCount &&
+         failure_count % 2 == 0;
+}
+
 bool FailoverPolicy::is_advertised(const std::string& address) const {
   return std::ranges::count(advertised_addresses_, address) != 0;
 }
@@ -111,6 +126,8 @@ Duration FailoverPolicy::choose_backoff(const v1::Error& reason, Duration connec
                                         uint64_t random) {
   if (reason.retry_after_ms() != 0) return Milliseconds(reason.retry_after_ms());
   const bool is_overloaded = reason.code() == v1::OVERLOADED;
+  // The cluster would otherwise return just as often before the attempt at another node.
+  if (!is_overloaded && is_former_node_due(failure_count_since_welcome_ - 1)) return 0s;
   const Duration limit =
       is_overloaded ? std::min(kMaxOverloadBackoff, kOverloadBackoffStep * ++overload_count_)
                     : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
