@@ -153,10 +153,11 @@ void Pilot::send_update(MonotonicTime time) {
   session_.get_network().prefetch_send_state();
   client.send_in_place(
       session_.prepare_update(ship, flight_.get_motion(), flight_.draw_attitude(), time),
-      [this, time, ship, stamp = flight_.get_motion().epoch,
+      [this, time, ship, stamp = flight_.get_motion().epoch, number = ++update_number_,
        subspace = client.get_subspace()](const v1::Reply& reply) {
         session_.record_update_reply(reply, time);
-        if (is_server_failure(reply)) schedule_update_retry(stamp);
+        if (is_server_failure(reply) || reply.error().code() == v1::INVALID_STAMP)
+          schedule_update_retry(number);
         if (reply.write().sequence() == 0) return;
         const MonotonicTime now = session_.get_time();
         session_.get_acknowledged_updates().add_update(
@@ -171,14 +172,20 @@ void Pilot::send_update(MonotonicTime time) {
       });
 }
 
-// An idle bot's write gap would otherwise last until its next activity, whatever the cluster does.
-void Pilot::schedule_update_retry(UniverseTime stamp) {
-  if (stamp != flight_.get_motion().epoch) return;
-  schedule_when_ready(session_.get_time() + kControlRetryDelay, [this, stamp](MonotonicTime time) {
-    if (stamp != flight_.get_motion().epoch || is_burning()) return;
-    flight_.coast_to(session_.get_client().get_stamp());
-    send_update(time);
-  });
+// The write gap of a bot that idles or warps would otherwise last until its next activity, whatever
+// the cluster does.
+void Pilot::schedule_update_retry(uint32_t number) {
+  if (number != update_number_) return;
+  session_.schedule_task(session_.get_time() + kControlRetryDelay,
+                         [this, number](MonotonicTime time) {
+                           if (number != update_number_ || is_burning() || !session_.is_online())
+                             return;
+                           Client& client = session_.get_client();
+                           if (!has_control_ || client.is_clock_change_pending())
+                             return schedule_update_retry(number);
+                           flight_.coast_to(client.get_stamp());
+                           send_update(time);
+                         });
 }
 
 void Pilot::toggle_focus(MonotonicTime time) {

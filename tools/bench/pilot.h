@@ -68,8 +68,8 @@ class Pilot {
   void schedule_update(MonotonicTime time);
   void advance_flight(MonotonicTime time);
   void send_update(MonotonicTime time);
-  // Sends the current state, unless an update has followed the failed one with `stamp`.
-  void schedule_update_retry(UniverseTime stamp);
+  // Sends the current state, unless an update has followed the failed one with `number`.
+  void schedule_update_retry(uint32_t number);
 
   Session& session_;
   Flight flight_;
@@ -78,6 +78,8 @@ class Pilot {
   Activity activity_ = Activity::kIdle;
   // Timers of earlier activities find another number here, and do nothing.
   uint32_t activity_number_ = 0;
+  // Of the last update.
+  uint32_t update_number_ = 0;
   MonotonicTime activity_start_time_;
   MonotonicTime activity_end_time_;
   MonotonicTime next_update_time_;
