@@ -72,8 +72,10 @@ Refusal ChatService::check_slow_mode(const ChannelState& channel, PlayerId sende
 Refusal ChatService::admit_broadcast(const v1::Channel& channel) {
   const ChannelState& state = get_channel(channel);
   if (state.max_messages_per_second == 0) return std::nullopt;
-  const ClusterTime refill_time =
-      std::max(state.refill_time, context_.now) + Milliseconds(1s) / state.max_messages_per_second;
+  // Whole milliseconds, which add up to one second over any `rate` consecutive messages.
+  const uint64_t rate = state.max_messages_per_second;
+  const Milliseconds interval((1000 + state.newest_sequence % rate * 1000 % rate) / rate);
+  const ClusterTime refill_time = std::max(state.refill_time, context_.now) + interval;
   const Milliseconds excess = refill_time - context_.now - kBroadcastBurst;
   if (excess <= 0ms) {
     channels_.get_mutable(make_channel_key(channel)).refill_time = refill_time;

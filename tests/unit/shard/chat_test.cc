@@ -61,6 +61,17 @@ TEST_F(ChatTest, PagesAreGaplessAcrossStoreAndMemory) {
   EXPECT_EQ(read(lobby_).DebugString(), before_reload);
 }
 
+TEST_F(ChatTest, BroadcastRateNeedNotDivideASecond) {
+  apply(shard_, LimitChannelCommand{lobby_, 300});
+  int accepted_count = 0;
+  for (int index = 0; index < 4000; ++index) {
+    advance_time(2ms);
+    accepted_count += send(local_, lobby_, "a") == kAccepted;
+  }
+  // 8 s, and the burst of 5 s.
+  EXPECT_NEAR(accepted_count, 13 * 300, 2);
+}
+
 TEST_F(ChatTest, BlockingGroupsAndMuteRefuseMessages) {
   EXPECT_EQ(send(remote_, inbox_, "a"), kAccepted);
   run_text(local_, "block_player < player_id: {} is_blocked: true >", remote_.id);
