@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kMaxLinks = 16384;
 constexpr size_t kMaxLoggedFailures = 256;
 
+bool is_in_other_cluster(const PeerIdentity& local, const PeerIdentity& peer) {
+  return local.cluster_id != 0 && peer.cluster_id != 0 && peer.cluster_id != local.cluster_id;
+}
+
 }  // namespace
 
 PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerMeshOptions options)
@@ -135,7 +139,12 @@ size_t PeerMesh::get_queued_bytes(Endpoint peer) const {
 void PeerMesh::on_link_hello(PeerLink& link) {
   const NodeId peer = link.get_peer().node;
   const bool is_expected = !link.is_outgoing() || dial_schedule_.confirm_target(link, peer);
-  if (const Status status = check_peer(link); !status.ok()) return close_link(link, status);
+  if (const Status status = check_peer(link); !status.ok()) {
+    if (on_cluster_replaced_ && up_links_.empty() &&
+        is_in_other_cluster(context_.identity, link.get_peer()))
+      on_cluster_replaced_(status);
+    return close_link(link, status);
+  }
   if (!is_expected) {
     return close_link(link, absl::FailedPreconditionError(fmt::format(
                                 "node {} answered at the peer_address of another node", peer)));
@@ -240,7 +249,7 @@ void PeerMesh::announce_link(NodeId peer, const PeerLink* link) {
 Status PeerMesh::check_peer(const PeerLink& link) const {
   const PeerIdentity& local = context_.identity;
   const PeerIdentity& peer = link.get_peer();
-  if (local.cluster_id != 0 && peer.cluster_id != 0 && peer.cluster_id != local.cluster_id) {
+  if (is_in_other_cluster(local, peer)) {
     return absl::FailedPreconditionError(
         fmt::format("node {} has cluster_id {:016x}, expected {:016x}", peer.node, peer.cluster_id,
                     local.cluster_id));

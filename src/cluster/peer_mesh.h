@@ -62,6 +62,11 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   // Before the first set_topology(): dials the nodes of `topology`, without joining its cluster.
   void dial_nodes(const internal::Topology& topology) { dial_schedule_.set_topology(topology); }
 
+  // `listener` gets the refusal of a peer of another cluster, whenever no link is up.
+  void set_replacement_listener(Callback<void(const Status&)> listener) {
+    on_cluster_replaced_ = std::move(listener);
+  }
+
   // Refuses all links with `node` from now on, and ignores an existing one until it has closed.
   void fence_node(NodeId node);
   // Closes and refuses all links for as long as `reason` is an error.
@@ -138,6 +143,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   HashMap<NodeId, uint64_t> boot_ids_{{options_.local_node, options_.boot_id}};
   HashSet<NodeId> fenced_nodes_;
   Status suspension_;
+  Callback<void(const Status&)> on_cluster_replaced_;
   ProcessRegistry processes_;
   HashSet<std::string> logged_failures_;
 

@@ -23,6 +23,12 @@ EphemeralMembership::EphemeralMembership(NodeContext& node, ControlChannel& chan
       leave_timer_(node.loop, [this] { finish_leaving(); }) {
   SUBSPACE_CHECK(is_ephemeral(node.id));
   request_timer_.start_periodic(kRequestInterval);
+  // A process serves one cluster, and this one has no data, so its supervisor can restart it.
+  node.mesh.set_replacement_listener([&node](const Status& refusal) {
+    node.on_fatal_error(absl::FailedPreconditionError(
+        fmt::format("this gateway reaches only another cluster, and needs a restart to join it: {}",
+                    std::string(refusal.message()))));
+  });
 }
 
 void EphemeralMembership::leave_cluster(Task on_done) {

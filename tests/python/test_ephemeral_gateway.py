@@ -59,13 +59,16 @@ def test_gateway_without_the_keys_of_its_provider_is_not_ready(hosts: Hosts) -> 
         wait_until(lambda: list_readiness_errors(hosts) == expected_errors, timeout_s=60)
 
 
-def test_gateway_joins_a_later_cluster_although_its_disk_is_of_the_first(hosts: Hosts) -> None:
-    with run_gateway(hosts):
+def test_gateway_exits_for_a_later_cluster_and_joins_it_with_the_same_disk(hosts: Hosts) -> None:
+    with run_gateway(hosts) as gateway:
         wait_until(lambda: list_readiness_errors(hosts) == [""], timeout_s=60)
-    hosts.kill_nodes(hosts.manifest["nodes"])
-    (hosts.directory / "data").rename(hosts.directory / "old_data")
-    hosts.start_nodes(hosts.manifest["nodes"])
-    wait_until(lambda: all(map(hosts.is_listening, hosts.manifest["nodes"])), timeout_s=60)
-    hosts.found_cluster()
+        hosts.kill_nodes(hosts.manifest["nodes"])
+        (hosts.directory / "data").rename(hosts.directory / "old_data")
+        hosts.start_nodes(hosts.manifest["nodes"])
+        wait_until(lambda: all(map(hosts.is_listening, hosts.manifest["nodes"])), timeout_s=60)
+        assert gateway.poll() is None
+        hosts.found_cluster()
+        assert "reaches only another cluster" in gateway.communicate(timeout=60)[1]
+        assert gateway.returncode == 1
     with run_gateway(hosts):
         wait_until(lambda: list_readiness_errors(hosts) == [""], timeout_s=60)
