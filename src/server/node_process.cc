@@ -58,10 +58,11 @@ int choose_loop_cpu(const NodeConfig& config, std::span<const int> cpus, size_t 
   return cpus[(config.loop_cpu_index + loop_index) % cpus.size()];
 }
 
-// A node with loop_cpu_index shares its CPUs with others.
+// A node with loop_cpu_index shares its CPUs with others. It still gets one scene loop, because
+// landings would otherwise delay its commits.
 LoopLayout get_loop_layout(const NodeConfig& config, size_t cpu_count) {
-  LoopLayout layout = choose_loop_layout(
-      config.loop_cpu_index >= 0 ? 1 : apply_cpu_quota(cpu_count), config.is_gateway_only);
+  LoopLayout layout = choose_loop_layout(apply_cpu_quota(cpu_count), config.is_gateway_only);
+  if (config.loop_cpu_index >= 0) layout = {std::min<size_t>(layout.scene_loop_count, 1), 0};
   if (config.scene_loop_count >= 0 && !config.is_gateway_only)
     layout.scene_loop_count = config.scene_loop_count;
   if (config.gateway_loop_count >= 0) layout.gateway_loop_count = config.gateway_loop_count;
@@ -184,8 +185,11 @@ class NodeProcess final : private DescriptorHandler {
       SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));
     if (is_pinned && layout_ == LoopLayout()) startup_timer_.start_periodic(kStartupCheckInterval);
     set_thread_time_slice(kLoopTimeSlice);
+    // Without a stated count, the next CPU may belong to another node's loop.
+    const size_t unpinned_count = config_.scene_loop_count < 0 ? layout_.scene_loop_count : 0;
     loop_threads_.start_threads([&](size_t index) {
-      return is_pinned ? std::vector{choose_loop_cpu(config_, cpus_, index + !is_relay)} : cpus_;
+      if (!is_pinned || index < unpinned_count) return cpus_;
+      return std::vector{choose_loop_cpu(config_, cpus_, index - unpinned_count + !is_relay)};
     });
     if (is_relay) set_thread_time_slice(kRelayTimeSlice);
     log_info("{} scene loops and {} gateway loops beside the main loop", layout_.scene_loop_count,
