@@ -17,6 +17,8 @@ constexpr Duration kDrainRedirectInterval = 3s;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kMaxVisitsPerSample = 50;
+// Holds several crews, so that one node's limit on arrivals does not delay the moves to the others.
+constexpr size_t kMaxPostponedMoveCount = 256;
 // A slow node redirects another player as soon as one has left, so the other nodes set the pace.
 // The handshakes of one window take them less than a client's silence timeout.
 constexpr int kExitWindowSize = 300;
@@ -81,7 +83,14 @@ Gateway::~Gateway() {
 }
 
 void Gateway::accept_connection(std::unique_ptr<Connection> transport) {
-  add_client(std::move(transport));
+  ClientConnection& connection = *add_client(std::move(transport)).connection;
+  // Neither the kernel nor the placement by site fills the loops evenly, so they share their
+  // limits.
+  const size_t max_count = context_.options.max_connections;
+  if (group_->get_connection_count() <= max_count * group_->get_size()) return;
+  connection.disconnect(make_error(v1::OVERLOADED,
+                                   "this node is at max_connections {} times {} gateway loops",
+                                   max_count, group_->get_size()));
 }
 
 Gateway::Client& Gateway::add_client(std::unique_ptr<Connection> transport) {
@@ -89,10 +98,8 @@ Gateway::Client& Gateway::add_client(std::unique_ptr<Connection> transport) {
   ClientConnection::Owner& owner = *this;
   Client& client = clients_[id];
   client.connection = std::make_unique<ClientConnection>(id, std::move(transport), context_, owner);
-  if (++context_.statistics.connection_count > context_.options.max_connections) {
-    client.connection->disconnect(make_error(v1::OVERLOADED, "this node is at max_connections {}",
-                                             context_.options.max_connections));
-  }
+  ++context_.statistics.connection_count;
+  ++group_->get_connection_count();
   return client;
 }
 
@@ -108,6 +115,7 @@ void Gateway::announce_settings(const v1::Settings& previous) {
 
 void Gateway::on_closed(ClientConnection& connection) {
   --context_.statistics.connection_count;
+  --group_->get_connection_count();
   if (clients_.at(connection.get_id()).shard) {
     admission_.on_player_left();
     --get_group_member().player_count;
@@ -160,14 +168,17 @@ Refusal Gateway::check_login(const v1::Login& login) const {
 void Gateway::admit_player(ClientConnection& connection, const Identity& identity,
                            const v1::Login& login, const std::optional<Affinity>& affinity) {
   const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
-  if (shard_health_.is_unreachable(shard)) {
+  const bool is_reconnection = login.previous_login_id() != 0;
+  // In a cold start no other node is ready either, and each refusal would cost a handshake.
+  if (shard_health_.is_unreachable(shard) &&
+      !(is_reconnection && shard_health_.is_starting(shard))) {
     v1::Error error = make_unreachable_error(shard);
     if (outage_sample_count_ >= kMinSamplesBeforePacedRetries)
-      error.set_retry_after_ms(admission_.reserve_outage_retry_delay() / 1ms);
+      error.set_retry_after_ms(admission_.reserve_outage_retry_delay(is_reconnection) / 1ms);
     return connection.disconnect(error);
   }
   // Before the redirect, which would cost a second handshake.
-  if (login.previous_login_id() == 0 && !admission_.can_admit_login())
+  if (!is_reconnection && !admission_.can_admit_login())
     return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
   const RedirectPolicy::Player player{identity.player, shard, affinity};
   if (!affinity &&
@@ -213,7 +224,7 @@ bool Gateway::move_login(ClientConnection& connection, const Identity& identity,
     transport->attach_to_loop(loop_index);
     if (target.gateway == nullptr) return;
     ClientConnection& moved = *target.gateway->add_client(std::move(transport)).connection;
-    if (moved.is_open()) target.gateway->start_player_session(moved, identity, login, affinity);
+    target.gateway->start_player_session(moved, identity, login, affinity);
   });
   return true;
 }
@@ -255,7 +266,7 @@ void Gateway::disconnect_unreachable_clients() {
     const bool is_affected = client.shard ? shard_health_.is_unreachable(*client.shard)
                                           : is_isolated && client.connection->is_logged_in() &&
                                                 client.connection->is_awaiting_answer();
-    if (!is_affected) continue;
+    if (!is_affected || (client.shard && shard_health_.is_starting(*client.shard))) continue;
     const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
     if (outage_sample_count_ < idle_delay && !client.connection->is_awaiting_answer()) continue;
     SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");
@@ -273,9 +284,14 @@ void Gateway::suggest_redirects() {
   if (is_shedding_players() || redirects_.get_pool().serves_all_players())
     remaining_visits = kMaxVisitsPerSample;
   if (is_slow_) remaining_visits = update_exit_window();
+  std::erase_if(postponed_moves_, [this](uint64_t id) {
+    const auto client = clients_.find(id);
+    return client == clients_.end() || is_shedding_players() || visit_for_redirect(client->second);
+  });
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
-    if (!visit_for_redirect(position->second)) return;
+    if (postponed_moves_.size() == kMaxPostponedMoveCount) return;
+    if (!visit_for_redirect(position->second)) postponed_moves_.insert(position->first);
     redirect_cursor_ = position->first;
   }
   if (position == clients_.end()) redirect_cursor_ = 0;

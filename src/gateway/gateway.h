@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -126,6 +127,8 @@ class Gateway final : private ClientConnection::Owner {
   uint64_t next_client_id_ = 1;
   // The last client that suggest_redirects() visited.
   uint64_t redirect_cursor_ = 0;
+  // The clients for which visit_for_redirect() has returned false. Each sample visits them again.
+  std::set<uint64_t> postponed_moves_;
   Timer maintenance_timer_;
   TaskScope tasks_;
 };

@@ -390,6 +390,19 @@ TEST_F(LimitsTest, ConnectionsPerNodeAndTimeToLogIn) {
   EXPECT_TRUE(open_raw_connection()->log_in(make_login(2)).has_welcome());
 }
 
+TEST_F(LimitsTest, GatewayLoopsShareTheirConnectionLimits) {
+  options_.gateway_loop_count = 3;
+  options_.node.gateway.max_connections = 2;
+  std::vector<std::unique_ptr<RawClient>> players;
+  for (uint64_t player_id = 1; player_id <= 6; ++player_id) {
+    // One site, which has one preferred loop.
+    v1::Login login = make_login(player_id);
+    *login.mutable_focus() = make_surface_focus();
+    EXPECT_TRUE(players.emplace_back(open_raw_connection())->log_in(login).has_welcome());
+  }
+  EXPECT_EQ(open_raw_connection()->wait_until_closed().code(), v1::OVERLOADED);
+}
+
 TEST_F(LimitsTest, OverloadRefusesNewLoginsButNotReconnections) {
   const uint64_t login_id = connect_raw_player(1)->get_received().welcome().login_id();
   get_cluster().set_overloaded(true);

@@ -46,23 +46,27 @@ void AdmissionControl::on_player_left() { token_count_ += 1; }
 
 Duration AdmissionControl::reserve_retry_delay() {
   return reserve_delay_at_rate(
+      last_login_retry_time_,
       std::max(kMaxRetriesPerSecond * (1 - get_pressure_()), kMinRetriesPerSecond));
 }
 
-// These players will be admitted whatever the pressure, so it must not postpone them.
-Duration AdmissionControl::reserve_outage_retry_delay() {
-  const Duration delay = reserve_delay_at_rate(kMaxRetriesPerSecond);
+// A reconnection will be admitted whatever the pressure, so that must not postpone it.
+Duration AdmissionControl::reserve_outage_retry_delay(bool is_reconnection) {
+  const Duration delay = reserve_delay_at_rate(
+      is_reconnection ? last_reconnection_retry_time_ : last_login_retry_time_,
+      kMaxRetriesPerSecond);
   return delay > kMinRetryDelay * 5 / 4 ? delay : 0s;
 }
 
-Duration AdmissionControl::reserve_delay_at_rate(double retries_per_second) {
+Duration AdmissionControl::reserve_delay_at_rate(MonotonicTime& last_retry_time,
+                                                 double retries_per_second) {
   const MonotonicTime now = loop_.get_time();
   const Duration interval = Duration(1s) / std::lround(retries_per_second);
-  if (last_retry_time_ + interval > now + kMaxRetryDelay) {
+  if (last_retry_time + interval > now + kMaxRetryDelay) {
     return kMaxRetryDelay - Duration(loop_.generate_random() % (kMaxRetryDelay.count() / 2));
   }
-  last_retry_time_ = std::max(last_retry_time_ + interval, now + kMinRetryDelay);
-  return last_retry_time_ - now;
+  last_retry_time = std::max(last_retry_time + interval, now + kMinRetryDelay);
+  return last_retry_time - now;
 }
 
 }  // namespace subspace

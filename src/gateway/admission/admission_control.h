@@ -25,17 +25,18 @@ class AdmissionControl {
   // successive times at a bounded rate, however many are waiting.
   Duration reserve_retry_delay();
   // The same for a client whose shard has no quorum. Zero while there are so few of them that their
-  // own backoff suffices.
-  Duration reserve_outage_retry_delay();
+  // own backoff suffices. New logins never postpone a reconnection.
+  Duration reserve_outage_retry_delay(bool is_reconnection);
 
  private:
-  Duration reserve_delay_at_rate(double retries_per_second);
+  Duration reserve_delay_at_rate(MonotonicTime& last_retry_time, double retries_per_second);
 
   EventLoop& loop_;
   Callback<double()> get_pressure_;
   double token_count_;
   MonotonicTime refill_time_;
-  MonotonicTime last_retry_time_;
+  MonotonicTime last_login_retry_time_;
+  MonotonicTime last_reconnection_retry_time_;
 };
 
 }  // namespace subspace

@@ -35,6 +35,9 @@ class GatewayGroup {
   Member& get_member(size_t index) { return members_.at(index); }
   const Member& get_member(size_t index) const { return members_.at(index); }
 
+  // Of all loops.
+  std::atomic<size_t>& get_connection_count() { return connection_count_; }
+
   // For a player who has been asked to reconnect to this node.
   void reserve_loop(PlayerId player, size_t loop_index, MonotonicTime now);
   std::optional<size_t> take_reserved_loop(PlayerId player, MonotonicTime now);
@@ -43,6 +46,7 @@ class GatewayGroup {
   void expire_reservations(MonotonicTime now);
 
   std::deque<Member> members_;
+  std::atomic<size_t> connection_count_ = 0;
   std::mutex mutex_;
   HashMap<PlayerId, size_t> reserved_loops_;
   std::deque<std::pair<MonotonicTime, PlayerId>> expiry_queue_;

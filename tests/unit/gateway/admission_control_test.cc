@@ -64,11 +64,19 @@ TEST_F(AdmissionControlTest, RetryDelayIsBounded) {
 TEST_F(AdmissionControlTest, PacesTheRetriesOfAnOutageOnlyIfThereAreMany) {
   pressure_ = 1;
   for (int count = 0; count < 1000; ++count) {
-    ASSERT_EQ(admission_.reserve_outage_retry_delay(), 0s);
+    ASSERT_EQ(admission_.reserve_outage_retry_delay(true), 0s);
     simulation_.run_for(10ms);
   }
-  for (int count = 0; count < 2500; ++count) admission_.reserve_outage_retry_delay();
-  EXPECT_EQ(admission_.reserve_outage_retry_delay(), 11s);
+  for (int count = 0; count < 2500; ++count) admission_.reserve_outage_retry_delay(true);
+  EXPECT_EQ(admission_.reserve_outage_retry_delay(true), 11s);
+}
+
+TEST_F(AdmissionControlTest, RefusedNewLoginsDoNotPostponeAReconnection) {
+  for (int count = 0; count < 2500; ++count) {
+    admission_.reserve_retry_delay();
+    admission_.reserve_outage_retry_delay(false);
+  }
+  EXPECT_EQ(admission_.reserve_outage_retry_delay(true), 0s);
 }
 
 // 3,000 players fit, and 1,500 more arrive within 15 s. The pressure follows with a lag of 3 s.
