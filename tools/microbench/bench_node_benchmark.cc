@@ -1,8 +1,9 @@
-// One data node under the updates and scenes of scenarios/steady.toml at full size, in
-// simulated time. It has no debris, no replication and no sockets. Run it from the repository root.
+// The shards of one scene loop under the updates and scenes of scenarios/steady.toml, in simulated
+// time. It has no replication and no sockets. Run it from the repository root.
 
 #include <ctime>
 #include <deque>
+#include <numeric>
 #include <set>
 
 #include <benchmark/benchmark.h>
@@ -21,15 +22,36 @@
 namespace subspace::bench {
 namespace {
 
-constexpr uint32_t kShardCount = 24;
 // A third of the gateways have a feed from this node.
 constexpr uint32_t kGatewaysPerFeed = 3;
 constexpr NodeId kLocalNode{1'000'000};
 constexpr Milliseconds kRoundInterval = 4ms;
 constexpr int64_t kRoundsPerSecond = 1s / kRoundInterval;
 constexpr int64_t kCheckpointIntervalS = 20;
-// Every 16 ms.
-constexpr int kOpenedSceneCount = 4;
+// At a scale of 1. Most are for a player who lands, and warps again at once.
+constexpr double kScenesPerSecond = 540;
+constexpr double kBriefSceneShare = 0.6;
+// As a gateway requests them.
+constexpr uint32_t kMemberLimit = 512;
+constexpr uint32_t kExtraMemberCount = 10;
+constexpr size_t kVesselsPerImport = 500;
+
+struct Layout {
+  uint32_t scale = 1;
+  uint32_t shard_count = 24;
+  uint32_t replica_count = 24;
+  uint32_t feed_count = 4;
+  uint32_t window_bytes = kMaxFeedWindowBytes;
+  uint32_t gateways_per_site = 1;
+  // Whether it has the vessels that nobody flies.
+  bool has_import = false;
+};
+
+Plan make_scaled_plan(double scale) {
+  Scenario scenario = read_scenario("scenarios/steady.toml").value();
+  scale_scenario(scale, scenario);
+  return make_plan(std::move(scenario), 1);
+}
 
 struct Replica final : ServingReplica {
   ClusterTime get_resolved_time() const override { return shard->get_context().now; }
@@ -84,33 +106,31 @@ struct Scene {
 
 class DataNode {
  public:
-  DataNode(uint32_t replica_count, uint32_t feed_count, uint32_t window_bytes,
-           uint32_t gateways_per_site)
-      : replica_count_(replica_count),
-        feed_count_(feed_count),
-        gateways_per_site_(gateways_per_site),
-        rounds_per_checkpoint_(kCheckpointIntervalS * kRoundsPerSecond / replica_count),
-        gateways_(feed_count, window_bytes) {
-    settings_.set_shard_count(kShardCount);
+  explicit DataNode(const Layout& layout)
+      : layout_(layout),
+        rounds_per_checkpoint_(kCheckpointIntervalS * kRoundsPerSecond / layout.replica_count),
+        gateways_(layout.feed_count, layout.window_bytes) {
+    settings_.set_shard_count(layout.shard_count);
     history_.emplace(machine_.get_loop(), *store_, machine_.get_file_system(),
                      SolarSystem::get_built_in(), make_history_options(settings_));
-    server_.emplace(gateways_, history_->add_reader(machine_.get_loop()), kShardCount);
-    for (uint32_t index = 0; index < replica_count_; ++index) add_replica(ShardId(index));
-    for (uint32_t gateway = 0; gateway < feed_count_; ++gateway) {
+    server_.emplace(gateways_, history_->add_reader(machine_.get_loop()), layout.shard_count);
+    for (uint32_t index = 0; index < layout.replica_count; ++index) add_replica(ShardId(index));
+    if (layout.has_import) import_vessels();
+    for (uint32_t gateway = 0; gateway < layout.feed_count; ++gateway) {
       internal::FeedRequest& request = gateways_.get_request(gateway);
-      // A feed has two of the node's three copysets, unless the node has every shard.
-      for (uint32_t shard = 0; shard < replica_count_; ++shard) {
-        if (replica_count_ == kShardCount || shard % 3 != gateway % 3)
-          request.add_opened_shards(shard);
-      }
+      for (uint32_t shard = 0; shard < layout.replica_count; ++shard)
+        request.add_opened_shards(shard);
       request.set_ends_reopening(true);
     }
     std::set<std::tuple<uint32_t, SubspaceId, uint32_t>> viewpoints;
     for (const BotPlan& bot : plan_.bots) {
       add_player(bot);
-      if (get_gateway(bot) < feed_count_ &&
-          viewpoints.emplace(bot.site_index, bot.subspace, get_gateway(bot)).second)
-        reopen_scene(scenes_.emplace_back(&bot));
+      if (get_gateway(bot) >= layout.feed_count) continue;
+      if (random_.draw_bernoulli(get_warping_share(bot))) {
+        warping_scenes_.push_back({&bot});
+      } else if (viewpoints.emplace(bot.site_index, bot.subspace, get_gateway(bot)).second) {
+        reopen_scene(scenes_.emplace_back(&bot), 125s);
+      }
     }
     SUBSPACE_CHECK(simulation_.run_until([&] { return history_->are_readers_current(); }));
   }
@@ -124,13 +144,12 @@ class DataNode {
       for (Replica& replica : replicas_) apply_commands(replica);
     });
     if (round_ % (lag::kFeedRequestInterval / kRoundInterval) == 0) {
-      for (int count = 0; count < kOpenedSceneCount; ++count)
-        reopen_scene(scenes_[random_.draw_index(scenes_.size())]);
+      change_scenes();
       measure_cpu("feeds", [&] { gateways_.send_requests(); });
     }
     measure_cpu("feeds", [&] { simulation_.run_for(kRoundInterval); });
     if (round_ % rounds_per_checkpoint_ == 0)
-      write_checkpoint(round_ / rounds_per_checkpoint_ % replica_count_);
+      write_checkpoint(round_ / rounds_per_checkpoint_ % layout_.replica_count);
   }
 
   SceneStatistics get_statistics() const { return server_->get_statistics(); }
@@ -138,10 +157,15 @@ class DataNode {
 
  private:
   uint32_t get_gateway(const BotPlan& bot) const {
-    return (bot.site_index + bot.index % gateways_per_site_) % (kGatewaysPerFeed * feed_count_);
+    return (bot.site_index + bot.index % layout_.gateways_per_site) %
+           (kGatewaysPerFeed * layout_.feed_count);
   }
-  static size_t get_replica_index(PlayerId player) {
-    return get_shard(get_slot(player), kShardCount).value;
+  size_t get_replica_index(PlayerId player) const {
+    return get_shard(get_slot(player), layout_.shard_count).value;
+  }
+  double get_warping_share(const BotPlan& bot) const {
+    const auto& shares = plan_.scenario.cohorts[bot.cohort_index].activity;
+    return shares[Activity::kWarping] / std::reduce(shares.values.begin(), shares.values.end());
   }
 
   void measure_cpu(const std::string& name, const auto& work,
@@ -172,9 +196,36 @@ class DataNode {
     replica.commands.clear();
   }
 
+  void import_vessels() {
+    OperatorCommand command{.client_id = 1};
+    v1::CreateVessels& batch = *command.request.mutable_create_vessels();
+    const auto apply_batch = [&] {
+      now_ = now_ + kRoundInterval;
+      Replica& replica = replicas_[++command.request_id % replicas_.size()];
+      replica.commands = {encode_command({}, command)};
+      apply_commands(replica);
+      batch.Clear();
+      simulation_.run_for(kRoundInterval);
+    };
+    const ImportPart part{0, layout_.shard_count / layout_.replica_count};
+    generate_vessels(plan_, part, [&](v1::ImportedVessel imported) {
+      // add_player() launches the bots' ships, which alone have a stamp.
+      if (imported.stamp() != 0) return;
+      imported.mutable_vessel()->clear_definition();
+      *batch.add_vessels() = std::move(imported);
+      if (std::cmp_equal(batch.vessels_size(), kVesselsPerImport)) apply_batch();
+    });
+    apply_batch();
+    // A head is packed once it has been idle for a whole checkpoint interval.
+    for (size_t count = 0; count < 2 * replicas_.size(); ++count) {
+      write_checkpoint(count % replicas_.size());
+      simulation_.run_for(kCheckpointIntervalS * 1s);
+    }
+  }
+
   void add_player(const BotPlan& bot) {
     const PlayerId player(bot.index + 1);
-    if (get_replica_index(player) >= replica_count_) return;
+    if (get_replica_index(player) >= layout_.replica_count) return;
     Replica& replica = replicas_[get_replica_index(player)];
     now_ = now_ + 1ms;
     replica.commands = {encode_command({}, LoginCommand{player, 1, 0, bot.subspace})};
@@ -226,25 +277,51 @@ class DataNode {
         encode_command({}, pilot.command));
   }
 
-  // Two of three scenes are for a landing, which awaits a barrier.
-  void reopen_scene(Scene& scene) {
-    internal::FeedRequest& request = gateways_.get_request(get_gateway(*scene.bot));
-    const uint64_t old_id = std::exchange(scene.id, ++last_scene_id_);
+  // A landing awaits a barrier that is sent after its scene has loaded.
+  void change_scenes() {
+    if (round_ % (lag::kMinBarrierInterval / kRoundInterval) == 0) {
+      for (Scene* scene : std::exchange(confirmed_scenes_, {})) close_scene(*scene);
+      for (const auto& [scene, is_brief] : std::exchange(landings_, {})) {
+        internal::FeedBarrier& barrier = *get_request(*scene).mutable_barrier();
+        barrier.set_barrier_id(round_);
+        barrier.add_subscription_ids(scene->id);
+        if (is_brief) confirmed_scenes_.push_back(scene);
+      }
+    }
+    due_scene_count_ +=
+        kScenesPerSecond * layout_.scale / kGatewaysPerFeed * to_seconds(lag::kFeedRequestInterval);
+    for (; due_scene_count_ >= 1; --due_scene_count_) {
+      const bool is_brief = random_.draw_bernoulli(kBriefSceneShare);
+      std::vector<Scene>& scenes = is_brief ? warping_scenes_ : scenes_;
+      Scene& scene = scenes[random_.draw_index(scenes.size())];
+      const bool is_landing = is_brief || random_.draw_bernoulli(0.5);
+      reopen_scene(scene, is_landing ? 50s : 125s);
+      if (is_landing) landings_.emplace_back(&scene, is_brief);
+    }
+  }
+
+  internal::FeedRequest& get_request(const Scene& scene) {
+    return gateways_.get_request(get_gateway(*scene.bot));
+  }
+
+  void close_scene(Scene& scene) {
+    if (scene.id != 0) get_request(scene).add_closed_subscription_ids(std::exchange(scene.id, 0));
+  }
+
+  void reopen_scene(Scene& scene, Milliseconds window) {
+    close_scene(scene);
+    scene.id = ++last_scene_id_;
     const UniverseTime time = get_subspace_time(scene.bot->subspace, now_);
-    internal::OpenSubscription& opened = *request.add_opened_subscriptions();
+    internal::OpenSubscription& opened = *get_request(scene).add_opened_subscriptions();
     opened.set_subscription_id(scene.id);
     opened.set_start_time(time.value);
-    opened.set_end_time((time + 125s).value);
+    opened.set_end_time((time + window).value);
     encode_motion(plan_.sites[scene.bot->site_index].make_motion_at(time),
                   *opened.mutable_centre());
     opened.set_centre_epoch(time.value);
     opened.set_radius_m(29e3);
-    opened.set_member_limit(1024);
-    if (old_id == 0) return;
-    request.add_closed_subscription_ids(old_id);
-    if (scene.id % 3 == 0) return;
-    request.mutable_barrier()->set_barrier_id(scene.id);
-    request.mutable_barrier()->add_subscription_ids(scene.id);
+    opened.set_member_limit(kMemberLimit * layout_.replica_count / layout_.shard_count +
+                            kExtraMemberCount);
   }
 
   void write_checkpoint(size_t replica_index) {
@@ -257,14 +334,13 @@ class DataNode {
     });
     measure_cpu("capture", [&] { checkpoint.on_written(); });
     if (replica_index > 0) return;
-    measure_cpu("flush", [&] { SUBSPACE_CHECK(store_->flush().ok()); }, CLOCK_PROCESS_CPUTIME_ID);
+    measure_cpu(
+        "flush", [&] { SUBSPACE_CHECK(store_->flush().ok()); }, CLOCK_PROCESS_CPUTIME_ID);
   }
 
-  const uint32_t replica_count_;
-  const uint32_t feed_count_;
-  const uint32_t gateways_per_site_;
+  const Layout layout_;
   const int64_t rounds_per_checkpoint_;
-  const Plan plan_ = make_plan(read_scenario("scenarios/steady.toml").value(), 1);
+  const Plan plan_ = make_scaled_plan(layout_.scale);
   Random random_{1};
   v1::Settings settings_;
   TemporaryDirectory directory_;
@@ -282,15 +358,20 @@ class DataNode {
   std::deque<Pilot> pilots_;
   std::array<std::vector<Pilot*>, 2048> due_pilots_;
   std::vector<Scene> scenes_;
+  // Each is open only for a landing.
+  std::vector<Scene> warping_scenes_;
+  // Each with whether the scene closes after its barrier.
+  std::vector<std::pair<Scene*, bool>> landings_;
+  std::vector<Scene*> confirmed_scenes_;
+  double due_scene_count_ = 0;
   uint64_t last_scene_id_ = 0;
   std::map<std::string, double> cpu_seconds_;
 };
 
-// The arguments are the numbers of replicas and of feeds, the window, and the gateways of a site.
 // Counters are in cores, or per second. "feeds" is the work of the scene loops and the query
 // workers.
-void run_data_node(benchmark::State& state) {
-  DataNode node(state.range(0), state.range(1), state.range(2), state.range(3));
+void run_data_node(benchmark::State& state, const Layout& layout) {
+  DataNode node(layout);
   for (int64_t round = 0; round < (5 + kCheckpointIntervalS) * kRoundsPerSecond; ++round)
     node.run_round();
   node.take_cpu_seconds();
@@ -300,19 +381,33 @@ void run_data_node(benchmark::State& state) {
   const double duration_s = static_cast<double>(state.iterations()) / kRoundsPerSecond;
   for (const auto& [name, cpu_s] : node.take_cpu_seconds())
     state.counters[name] = cpu_s / duration_s;
-  const auto get_rate = [&](uint64_t SceneStatistics::* count) {
+  const auto get_rate = [&](uint64_t SceneStatistics::*count) {
     return static_cast<double>(node.get_statistics().*count - start.*count) / duration_s;
   };
   state.counters["matches"] = get_rate(&SceneStatistics::match_query_count);
   state.counters["versions"] = get_rate(&SceneStatistics::sent_version_count);
+  state.counters["queries"] = get_rate(&SceneStatistics::scene_query_count);
+  state.counters["scenes"] = static_cast<double>(node.get_statistics().scene_count);
+  state.counters["members"] = static_cast<double>(node.get_statistics().member_count);
 }
-BENCHMARK(run_data_node)
-    ->Args({18, 6, kMaxFeedWindowBytes, 1})
-    ->Args({24, 4, kMaxFeedWindowBytes, 1})
-    ->Args({24, 128, kMaxFeedWindowBytes, 1})
-    ->Args({24, 4, kMaxFeedWindowBytes, 8})
-    ->Args({24, 4, 4 * kMinFeedWindowBytes, 8})
-    ->Iterations(20 * kRoundsPerSecond);
+
+auto* register_layout(const std::string& name, const Layout& layout) {
+  return benchmark::RegisterBenchmark(("run_data_node/" + name).c_str(), run_data_node, layout)
+      ->Iterations(20 * kRoundsPerSecond);
+}
+
+// The last three are a node of 16 cells at 600,000 players, with three, two and one scene loops.
+const std::array kBenchmarks = {
+    register_layout("pilots", {}),
+    register_layout("many_feeds", {.feed_count = 128}),
+    register_layout("shared_sites", {.gateways_per_site = 8}),
+    register_layout("small_window",
+                    {.window_bytes = 4 * kMinFeedWindowBytes, .gateways_per_site = 8}),
+    register_layout("steady", {.has_import = true}),
+    register_layout("third_of_cell", {10, 384, 8, 13, kMaxFeedWindowBytes, 1, true}),
+    register_layout("half_of_cell", {10, 384, 12, 13, kMaxFeedWindowBytes, 1, true}),
+    register_layout("cell", {10, 384, 24, 13, kMaxFeedWindowBytes, 1, true}),
+};
 
 }  // namespace
 }  // namespace subspace::bench
