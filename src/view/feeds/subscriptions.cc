@@ -8,6 +8,8 @@ namespace {
 constexpr Milliseconds kWatchStep = 2min;
 // With fewer members, a feed's estimate of the radius is mostly noise.
 constexpr uint32_t kMinMemberLimitDivisor = 8;
+// With this many beyond its share, the lowest estimate of 150 feeds still covers about the limit.
+constexpr uint32_t kMaxExtraMemberCount = 10;
 
 }  // namespace
 
@@ -228,8 +230,8 @@ internal::OpenSubscription& Subscriptions::add_open_request(const Subscription& 
   request.set_is_for_sync(subscription.is_for_sync);
   request.set_is_resumable(subscription.is_resumable);
   const uint64_t share = subscription.member_limit * feed.shards.size() / shard_count_;
-  request.set_member_limit(
-      std::max<uint64_t>(share, subscription.member_limit / kMinMemberLimitDivisor + 1));
+  request.set_member_limit(std::clamp<uint64_t>(
+      subscription.member_limit / kMinMemberLimitDivisor + 1, share, share + kMaxExtraMemberCount));
   return request;
 }
 
