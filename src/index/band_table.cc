@@ -104,8 +104,8 @@ VesselId BandTable::choose_next_vessel() {
   return shells_[shell_index].vessels[row_index++];
 }
 
-std::vector<VesselId> BandTable::find_vessels(const Tube& query) const {
-  const std::vector<Probe> probes = make_probes(PreparedTube(system_, query));
+std::vector<VesselId> BandTable::find_vessels(BodyId body, std::span<const Probe> probes) const {
+  if (probes.empty()) return {};
   RadialRange range;
   for (const Probe& probe : probes) range.extend(get_radial_range(probe));
   const auto overlaps = [low_m = static_cast<float>(range.low),
@@ -113,16 +113,17 @@ std::vector<VesselId> BandTable::find_vessels(const Tube& query) const {
     return uint64_t{other.min_distance_m <= high_m} & uint64_t{low_m <= other.max_distance_m};
   };
 
-  std::vector<const Shell*> shells;
-  for (const BodyId body : {BodyId(), query.reference.body}) {
-    for (const ShellRange& shell_range : ranges_by_body_[body.value]) {
-      if (overlaps(shell_range) != 0) shells.push_back(&shells_[shell_range.shell_index]);
+  boost::container::small_vector<const Shell*, 32> shells;
+  for (const BodyId shell_body : {BodyId(), body}) {
+    for (const ShellRange& shell_range : ranges_by_body_[shell_body.value]) {
+      if (overlaps(shell_range) != 0)
+        prefetch_object(shells.emplace_back(&shells_[shell_range.shell_index]));
     }
   }
   for (const Shell* shell : shells)
     prefetch_bytes(shell->bands.data(), std::span(shell->bands).size_bytes());
 
-  const auto end_ms = static_cast<float>(query.interval.end.value);
+  const float end_ms = probes.back()[ProbeColumn::kEndTime];
   std::vector<VesselId> vessels;
   for (const Shell* shell : shells) {
     // The first pass does not branch on a band, since they are in no order.

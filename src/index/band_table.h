@@ -32,7 +32,11 @@ class BandTable {
   VesselId choose_next_vessel();
 
   // At least the vessels whose bands `query` meets.
-  std::vector<VesselId> find_vessels(const Tube& query) const;
+  std::vector<VesselId> find_vessels(const Tube& query) const {
+    return find_vessels(query.reference.body, make_probes(PreparedTube(system_, query)));
+  }
+  // The same for a query around `body` that `probes` cover.
+  std::vector<VesselId> find_vessels(BodyId body, std::span<const Probe> probes) const;
 
  private:
   struct Shell {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -38,6 +39,29 @@ struct Row {
   double phase_factor = 0;
 };
 
+// Some columns of a row, for a filter that few rows reach. They then take a single cache line.
+template <typename Column, Column... kColumns>
+struct alignas(std::bit_ceil(sizeof(double) + sizeof...(kColumns) * sizeof(float))) PartialRow {
+  PartialRow() = default;
+  explicit PartialRow(const Row<Column>& row)
+      : values{row[kColumns]...}, phase_factor(row.phase_factor) {}
+
+  template <Column kColumn>
+  float get_value() const {
+    constexpr std::array kAll = {kColumns...};
+    constexpr size_t kIndex = std::ranges::find(kAll, kColumn) - kAll.begin();
+    return std::get<kIndex>(values);
+  }
+
+  void copy_to_block(auto& block, size_t lane) const {
+    ((block.columns[static_cast<size_t>(kColumns)][lane] = get_value<kColumns>()), ...);
+    block.phase_factors[lane] = phase_factor;
+  }
+
+  std::array<float, sizeof...(kColumns)> values{};
+  double phase_factor = 0;
+};
+
 // kBlockRowCount rows, transposed so that each column is one cache line.
 template <typename Column>
 struct alignas(64) Block {
@@ -45,13 +69,6 @@ struct alignas(64) Block {
     for (size_t index = 0; index < columns.size(); ++index)
       columns[index][lane] = row.values[index];
     phase_factors[lane] = row.phase_factor;
-  }
-
-  Row<Column> get_row(size_t lane) const {
-    Row<Column> row{.phase_factor = phase_factors[lane]};
-    for (size_t index = 0; index < columns.size(); ++index)
-      row.values[index] = columns[index][lane];
-    return row;
   }
 
   std::array<std::array<float, kBlockRowCount>, Row<Column>::kColumnCount> columns{};

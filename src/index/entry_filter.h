@@ -2,7 +2,7 @@
 
 #include "common/slot.h"
 #include "index/index_entry.h"
-#include "index/orbit_key.h"
+#include "index/quantized_leaf.h"
 
 namespace subspace {
 
@@ -10,7 +10,7 @@ namespace subspace {
 struct EntryFilter {
   // The vessel is on an orbit that meets them, at least if its tube has no radius.
   struct OrbitBounds {
-    bool may_select(const KeyBlock& keys, size_t lane) const;
+    bool may_select(const QuantizedLeaf& leaf, size_t row, const PhaseKey& key) const;
 
     RadialRange periapsis;
     RadialRange apoapsis;

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/prefetch.h"
 #include "orbit/elementary.h"
 
 // Highway includes this file again for each instruction set.
@@ -59,7 +60,7 @@ HWY_INLINE Vectors subtract_scaled(const Vectors& base, const Vectors& vectors, 
 
 // One side of a comparison is consecutive rows of a block, and the other a single row in every
 // lane. With these two readers, the same filters serve both directions.
-template <typename Column>
+template <typename Column, typename BlockType = Block<Column>>
 struct BlockReader {
   HWY_INLINE Floats load(Column column, size_t offset = 0) const {
     return simd::Load(FloatTag(), &block.columns[static_cast<size_t>(column) + offset][first_lane]);
@@ -68,7 +69,7 @@ struct BlockReader {
     return simd::Load(DoubleTag(), &block.phase_factors[first_lane + lane]);
   }
 
-  const Block<Column>& block;
+  const BlockType& block;
   size_t first_lane = 0;
 };
 
@@ -82,6 +83,23 @@ struct RowReader {
   }
 
   const Row<Column>& row;
+};
+
+// The rounding errors count as `tube_radius`.
+struct LeafReader {
+  HWY_INLINE Floats load(KeyColumn column, size_t offset = 0) const {
+    if (column == KeyColumn::kTubeRadius) return broadcast(tube_radius);
+    if (column == KeyColumn::kEccentricity) return broadcast(leaf.max_eccentricity);
+    const size_t index = QuantizedLeaf::get_column_index(column) + offset;
+    const auto bytes =
+        simd::LoadU(simd::Rebind<uint8_t, FloatTag>(), &leaf.columns[index][first_row]);
+    return MulAdd(ConvertTo(FloatTag(), PromoteTo(simd::RebindToSigned<FloatTag>(), bytes)),
+                  broadcast(leaf.steps[index]), broadcast(leaf.offsets[index]));
+  }
+
+  const QuantizedLeaf& leaf;
+  size_t first_row = 0;
+  float tube_radius = 0;
 };
 
 // Requests exactly the columns that a filter reads. The compiler drops the unused arithmetic.
@@ -202,6 +220,22 @@ HWY_INLINE Mask filter_by_azimuth(const Keys& keys, const Probes& probes) {
              mean.error_rad;
 }
 
+HWY_INLINE LaneMask get_mask_bits(Mask mask) {
+  uint8_t bits[8] = {};
+  StoreMaskBits(FloatTag(), mask, bits);
+  return bits[0] | bits[1] << 8;
+}
+
+// Appends `first_index` plus each lane of `mask`, and returns the new end. It overwrites up to a
+// whole vector, and has no branch.
+HWY_INLINE uint32_t* append_indexes(Mask mask, size_t first_index, uint32_t* output) {
+  const simd::RebindToUnsigned<FloatTag> tag;
+  const auto indexes = Iota(tag, 0) + Set(tag, static_cast<uint32_t>(first_index));
+  // Some processors compress into memory much more slowly than into a register.
+  StoreU(Compress(indexes, RebindMask(tag, mask)), tag, output);
+  return output + CountTrue(FloatTag(), mask);
+}
+
 enum class Stage { kSurfacePosition, kAzimuth, kPlane, kRadius, kPhase };
 
 template <Stage kStage, typename Keys, typename Probes>
@@ -241,9 +275,8 @@ HWY_INLINE void run_stage(Selection<Column, Value>& selection, const Row<Other> 
     auto [block, values, lanes] = blocks[index];
     LaneMask passed_lanes = 0;
     for (size_t lane = 0; lane < kBlockRowCount; lane += Lanes(FloatTag())) {
-      uint8_t bits[8] = {};
-      StoreMaskBits(FloatTag(), compare_rows<kStage>(BlockReader<Column>{*block, lane}, row), bits);
-      passed_lanes |= (bits[0] | bits[1] << 8) << lane;
+      passed_lanes |= get_mask_bits(compare_rows<kStage>(BlockReader<Column>{*block, lane}, row))
+                      << lane;
     }
     lanes &= passed_lanes;
     blocks[kept_count] = {block, values, lanes};
@@ -253,22 +286,143 @@ HWY_INLINE void run_stage(Selection<Column, Value>& selection, const Row<Other> 
 }
 
 // Cheapest first.
-template <typename Column, typename Value, typename Other>
-HWY_INLINE void run_stages(Selection<Column, Value>& selection, bool is_landed,
-                           const Row<Other>& row) {
-  if (is_landed) return run_stage<Stage::kSurfacePosition>(selection, row);
-  run_stage<Stage::kPlane>(selection, row);
-  run_stage<Stage::kRadius>(selection, row);
-  run_stage<Stage::kPhase>(selection, row);
-}
-
 void filter_key_blocks(KeySelection& keys, bool is_landed, const Probe& probe) {
-  if (!is_landed && is_equatorial(probe)) run_stage<Stage::kAzimuth>(keys, probe);
-  run_stages(keys, is_landed, probe);
+  if (is_landed) return run_stage<Stage::kSurfacePosition>(keys, probe);
+  if (is_equatorial(probe)) run_stage<Stage::kAzimuth>(keys, probe);
+  run_stage<Stage::kPlane>(keys, probe);
+  run_stage<Stage::kRadius>(keys, probe);
+  run_stage<Stage::kPhase>(keys, probe);
 }
 
-void filter_probe_blocks(const OrbitKey& key, bool is_landed, ProbeSelection& probes) {
-  run_stages(probes, is_landed, key);
+template <bool kIsLanded>
+HWY_INLINE void run_bounds_stage(const BoundsQuery query, std::span<const BoundsBlock> blocks,
+                                 const std::span<const uint32_t> block_indexes, RowIndexes& rows) {
+  using enum ProbeColumn;
+  constexpr size_t kPrefetchDistance = 4;
+  const auto prefetch_block = [&](uint32_t block_index) {
+    const auto first = static_cast<size_t>(kIsLanded ? kDistance : kCentreX);
+    const auto end = static_cast<size_t>(kIsLanded ? kDirectionX : kSurfaceX);
+#pragma GCC unroll 16
+    for (size_t index = first; index < end; ++index)
+      __builtin_prefetch(&blocks[block_index].columns[index]);
+  };
+  const RowReader<KeyColumn> keys{query.key};
+  const auto landed_distance_m =
+      static_cast<float>(kIsLanded ? norm(query.key.get_vector(KeyColumn::kAxisX)) : 0);
+  rows.clear();
+  rows.resize(block_indexes.size() * kBlockRowCount, boost::container::default_init);
+  uint32_t* output = rows.data();
+  for (size_t index = 0; index < std::min(kPrefetchDistance, block_indexes.size()); ++index)
+    prefetch_block(block_indexes[index]);
+  for (size_t index = 0; index < block_indexes.size(); ++index) {
+    if (index + kPrefetchDistance < block_indexes.size())
+      prefetch_block(block_indexes[index + kPrefetchDistance]);
+    const uint32_t block_index = block_indexes[index];
+    for (size_t lane = 0; lane < kBlockRowCount; lane += Lanes(FloatTag())) {
+      const BlockReader<ProbeColumn, BoundsBlock> probes{blocks[block_index], lane};
+      Mask mask = And(broadcast(query.start_time) <= probes.load(kEndTime),
+                      probes.load(kStartTime) <= broadcast(query.end_time));
+      if constexpr (kIsLanded) {
+        mask = And(mask, Abs(probes.load(kDistance) - broadcast(landed_distance_m)) <=
+                             probes.load(kDistanceMargin) + keys.load(KeyColumn::kTubeRadius));
+        mask = And(mask, filter_by_surface_position(keys, probes));
+      } else {
+        mask = And(mask, And(filter_by_plane(keys, probes), filter_by_radius(keys, probes)));
+      }
+      output = append_indexes(mask, block_index * kBlockRowCount + lane, output);
+    }
+  }
+  rows.resize(output - rows.data());
+}
+
+void filter_bounds_blocks(const BoundsQuery& query, std::span<const BoundsBlock> blocks,
+                          std::span<const uint32_t> block_indexes, RowIndexes& rows) {
+  query.is_landed ? run_bounds_stage<true>(query, blocks, block_indexes, rows)
+                  : run_bounds_stage<false>(query, blocks, block_indexes, rows);
+}
+
+template <bool kIsLanded>
+HWY_INLINE void run_leaf_stage(std::span<const LeafSelection> leaves, const Probe probe,
+                               RowIndexes& rows) {
+  using enum KeyColumn;
+  constexpr size_t kPrefetchDistance = 4;
+  // Covers the float arithmetic of decoding a value, and of the errors themselves.
+  constexpr float kErrorFactor = 1.01F;
+  constexpr size_t kLeafBytes =
+      kIsLanded ? offsetof(QuantizedLeaf, columns) + 3 * kLeafRowCount : sizeof(QuantizedLeaf);
+  const RowReader<ProbeColumn> probes{probe};
+  // No point of the chord is further from the centre of the body.
+  const auto reach_m = static_cast<float>(norm(probe.get_vector(ProbeColumn::kCentreX)) +
+                                          norm(probe.get_vector(ProbeColumn::kHalfChordX)));
+  rows.clear();
+  rows.resize(leaves.size() * kLeafRowCount, boost::container::default_init);
+  uint32_t* output = rows.data();
+  for (const LeafSelection& selection : leaves.first(std::min(kPrefetchDistance, leaves.size())))
+    prefetch_bytes(selection.leaf, kLeafBytes);
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    if (index + kPrefetchDistance < leaves.size())
+      prefetch_bytes(leaves[index + kPrefetchDistance].leaf, kLeafBytes);
+    const QuantizedLeaf& leaf = *leaves[index].leaf;
+    const auto widen = [&](float error_m) { return leaf.max_tube_radius + kErrorFactor * error_m; };
+    const float axis_radius = widen(leaf.get_vector_error(kAxisX) * (kIsLanded ? 1 : reach_m));
+    const float conic_radius =
+        widen(leaf.get_error(kSemiLatusRectum) + leaf.get_vector_error(kEccentricityX) * reach_m);
+    const size_t first_row = leaves[index].first_row;
+    const size_t row_count = leaves[index].row_count;
+    for (size_t row = 0; row < row_count; row += Lanes(FloatTag())) {
+      const LeafReader axes{leaf, row, axis_radius};
+      const Mask mask = kIsLanded
+                            ? filter_by_surface_position(axes, probes)
+                            : And(filter_by_plane(axes, probes),
+                                  filter_by_radius(LeafReader{leaf, row, conic_radius}, probes));
+      output =
+          append_indexes(And(mask, FirstN(FloatTag(), row_count - row)), first_row + row, output);
+    }
+  }
+  rows.resize(output - rows.data());
+}
+
+void filter_leaf_rows(std::span<const LeafSelection> leaves, bool is_landed, const Probe& probe,
+                      RowIndexes& rows) {
+  is_landed ? run_leaf_stage<true>(leaves, probe, rows)
+            : run_leaf_stage<false>(leaves, probe, rows);
+}
+
+// Transposes the selected rows into full blocks.
+template <typename Column, typename Partial, typename Other>
+HWY_INLINE void run_phase_stage(std::span<const Partial> partial_rows, const Row<Other> other,
+                                RowIndexes& rows) {
+  if (rows.empty()) return;
+  constexpr size_t kPrefetchDistance = 2 * kBlockRowCount;
+  for (size_t index = 0; index < std::min(kPrefetchDistance, rows.size()); ++index)
+    __builtin_prefetch(&partial_rows[rows[index]]);
+  Block<Column> block;
+  size_t kept_count = 0;
+  for (size_t first = 0; first < rows.size(); first += kBlockRowCount) {
+    const size_t lane_count = std::min(kBlockRowCount, rows.size() - first);
+    for (size_t lane = 0; lane < lane_count; ++lane) {
+      __builtin_prefetch(
+          &partial_rows[rows[std::min(first + lane + kPrefetchDistance, rows.size() - 1)]]);
+      partial_rows[rows[first + lane]].copy_to_block(block, lane);
+    }
+    LaneMask lanes = 0;
+    for (size_t lane = 0; lane < lane_count; lane += Lanes(FloatTag())) {
+      lanes |= get_mask_bits(compare_rows<Stage::kPhase>(BlockReader<Column>{block, lane}, other))
+               << lane;
+    }
+    for (lanes &= (1U << lane_count) - 1; lanes != 0; lanes &= lanes - 1)
+      rows[kept_count++] = rows[first + std::countr_zero(lanes)];
+  }
+  rows.resize(kept_count);
+}
+
+void filter_phase_keys(std::span<const PhaseKey> keys, const Probe& probe, RowIndexes& rows) {
+  run_phase_stage<KeyColumn>(keys, probe, rows);
+}
+
+void filter_phase_probes(const OrbitKey& key, std::span<const PhaseProbe> probes,
+                         RowIndexes& rows) {
+  run_phase_stage<ProbeColumn>(probes, key, rows);
 }
 
 }  // namespace
@@ -279,14 +433,32 @@ HWY_AFTER_NAMESPACE();
 namespace subspace {
 
 HWY_EXPORT(filter_key_blocks);
-HWY_EXPORT(filter_probe_blocks);
+HWY_EXPORT(filter_bounds_blocks);
+HWY_EXPORT(filter_leaf_rows);
+HWY_EXPORT(filter_phase_keys);
+HWY_EXPORT(filter_phase_probes);
 
 void filter_keys(KeySelection& keys, bool is_landed, const Probe& probe) {
   HWY_DYNAMIC_DISPATCH(filter_key_blocks)(keys, is_landed, probe);
 }
 
-void filter_probes(const OrbitKey& key, bool is_landed, ProbeSelection& probes) {
-  HWY_DYNAMIC_DISPATCH(filter_probe_blocks)(key, is_landed, probes);
+void filter_bounds(const BoundsQuery& query, std::span<const BoundsBlock> blocks,
+                   const RowIndexes& block_indexes, RowIndexes& rows) {
+  HWY_DYNAMIC_DISPATCH(filter_bounds_blocks)
+  (query, blocks, {block_indexes.data(), block_indexes.size()}, rows);
+}
+
+void filter_leaves(std::span<const LeafSelection> leaves, bool is_landed, const Probe& probe,
+                   RowIndexes& rows) {
+  HWY_DYNAMIC_DISPATCH(filter_leaf_rows)(leaves, is_landed, probe, rows);
+}
+
+void filter_phases(std::span<const PhaseKey> keys, const Probe& probe, RowIndexes& rows) {
+  HWY_DYNAMIC_DISPATCH(filter_phase_keys)(keys, probe, rows);
+}
+
+void filter_phases(const OrbitKey& key, std::span<const PhaseProbe> probes, RowIndexes& rows) {
+  HWY_DYNAMIC_DISPATCH(filter_phase_probes)(key, probes, rows);
 }
 
 }  // namespace subspace

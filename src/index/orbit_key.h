@@ -36,6 +36,10 @@ enum class KeyColumn {
 // frequency in turns per millisecond.
 using OrbitKey = Row<KeyColumn>;
 using KeyBlock = Block<KeyColumn>;
+// The inputs of the phase filter.
+using PhaseKey =
+    PartialRow<KeyColumn, KeyColumn::kAxisX, KeyColumn::kAxisY, KeyColumn::kAxisZ,
+               KeyColumn::kTubeRadius, KeyColumn::kLongitudeMargin, KeyColumn::kMeanLongitude>;
 
 // Bounds the error of frequency * time, in radians per turn.
 inline constexpr double kPhaseErrorPerTurn = 3e-13;

@@ -42,7 +42,8 @@ PackedRow make_row(const KdNode& leaf, TimeInterval interval, RadialRange distan
 
 }  // namespace
 
-void append_packed_leaf(std::string& output, const KdNode& leaf, const SegmentArrays& arrays) {
+void append_packed_leaf(std::string& output, const SolarSystem& system, const KdNode& leaf,
+                        const SegmentArrays& arrays) {
   const size_t rows_offset = output.size();
   output.resize(rows_offset + leaf.entry_count * sizeof(PackedRow));
   for (size_t index = 0; index < leaf.entry_count; ++index) {
@@ -52,8 +53,7 @@ void append_packed_leaf(std::string& output, const KdNode& leaf, const SegmentAr
     append_tube(output, tube, leaf.interval.end);
 
     const bool is_landed = tube.reference.is_landed;
-    const OrbitKey key =
-        arrays.blocks[leaf.link + index / kBlockRowCount].get_row(index % kBlockRowCount);
+    const OrbitKey key = make_orbit_key(system, tube);
     PackedRow row = make_row(leaf, tube.interval, get_radial_range(key, is_landed));
     const std::array<float, 3> axis = get_tree_axis(key, is_landed);
     for (size_t dimension = 0; dimension < axis.size(); ++dimension) {

@@ -12,7 +12,8 @@ namespace subspace {
 // The form of a leaf in a file, a third of its size in memory: for each entry its bounds, as cells
 // of a grid over the bounds of the leaf, and then the entries in a variable-length code.
 
-void append_packed_leaf(std::string& output, const KdNode& leaf, const SegmentArrays& arrays);
+void append_packed_leaf(std::string& output, const SolarSystem& system, const KdNode& leaf,
+                        const SegmentArrays& arrays);
 
 class PackedLeaf {
  public:

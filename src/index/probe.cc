@@ -91,6 +91,8 @@ bool append_probes(const PreparedTube& tube, TimeInterval interval, std::vector<
   if (arc.half_duration_s <= arc.bounds.horizon_s &&
       norm(arc.state.velocity) * arc.half_duration_s < kMaxHalfArc * norm(arc.state.position)) {
     probes.push_back(make_probe(tube, arc, get_effective_radius(tube.get_tube(), interval.start)));
+    probes.back()[kStartTime] = static_cast<float>(interval.start.value);
+    probes.back()[kEndTime] = static_cast<float>(interval.end.value);
     return probes.size() <= kMaxProbeCount;
   }
   return arc.middle_time > interval.start &&
@@ -109,8 +111,10 @@ std::vector<Probe> make_probes(const PreparedTube& tube) {
 
 Probe make_shell_probe(RadialRange distances) {
   Probe probe;
-  for (const ProbeColumn margin : {kChordMargin, kAngleMargin, kSurfaceRadius, kAzimuthMargin})
+  for (const ProbeColumn margin :
+       {kChordMargin, kAngleMargin, kSurfaceRadius, kAzimuthMargin, kEndTime})
     probe[margin] = kUnbounded;
+  probe[kStartTime] = -kUnbounded;
   probe[kDistance] = (distances.low + distances.high) / 2;
   probe[kDistanceMargin] =
       (distances.high - distances.low) / 2 + kDistanceRounding * distances.high;

@@ -20,6 +20,14 @@ enum class ProbeColumn {
   // Its distance from the centre of the body is within kDistanceMargin of kDistance.
   kDistance,
   kDistanceMargin,
+  // Of the arc, in milliseconds. Rounding preserves the order of times, but may make them equal.
+  kStartTime,
+  kEndTime,
+  // A body-fixed sphere that contains the tube.
+  kSurfaceX,
+  kSurfaceY,
+  kSurfaceZ,
+  kSurfaceRadius,
   // The reference's direction at the middle time, and its angular velocity in radians per second.
   kDirectionX,
   kDirectionY,
@@ -32,11 +40,6 @@ enum class ProbeColumn {
   kHalfDuration,
   kTubeRadius,
   kInverseMinDistance,
-  // A body-fixed sphere that contains the tube.
-  kSurfaceX,
-  kSurfaceY,
-  kSurfaceZ,
-  kSurfaceRadius,
   // The tube's azimuth is within kAzimuthMargin of a uniform rotation through kAzimuth. Radians.
   kAzimuth,
   kAzimuthRate,
@@ -47,10 +50,15 @@ enum class ProbeColumn {
 // What the filters know about a query tube during a short arc, with margins for float rounding.
 // The phase factor is the middle time of the arc, in milliseconds.
 using Probe = Row<ProbeColumn>;
-using ProbeBlock = Block<ProbeColumn>;
+// The inputs of the phase filter.
+using PhaseProbe = PartialRow<ProbeColumn, ProbeColumn::kDirectionX, ProbeColumn::kDirectionY,
+                              ProbeColumn::kDirectionZ, ProbeColumn::kAngularVelocityX,
+                              ProbeColumn::kAngularVelocityY, ProbeColumn::kAngularVelocityZ,
+                              ProbeColumn::kAngleMargin, ProbeColumn::kHalfDuration,
+                              ProbeColumn::kTubeRadius, ProbeColumn::kInverseMinDistance>;
 
-// Probes that together cover `tube`: one for up to about five minutes of low orbit. A tube of many
-// orbits gets a single probe that passes every filter.
+// Probes that together cover `tube`, in time order: one for up to about five minutes of low orbit.
+// A tube of many orbits gets a single probe that passes every filter.
 std::vector<Probe> make_probes(const PreparedTube& tube);
 
 // It passes at least the tubes that may be within `distances` of the centre of their body.

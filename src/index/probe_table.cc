@@ -1,117 +1,156 @@
 #include "index/probe_table.h"
 
 #include <algorithm>
-#include <bit>
-#include <span>
+#include <numeric>
 
 namespace subspace {
 namespace {
 
-// A change pays for sorting this many rows, at about 0.25 us each.
-constexpr size_t kRowsPerChange = 12;
-constexpr size_t kMinChangeCount = 8;
-constexpr size_t kGroupsPerMask = 64;
-
-// Margins are classified by powers of 4, so that one wide probe does not widen a group of narrow
-// ones. Equatorial probes are kept apart, because they pass the plane filter together.
-uint64_t make_sort_key(const ProbeBlock& block, size_t lane) {
-  constexpr float kMinMarginM = 1 << 15;
-  const auto get_column = [&](ProbeColumn column) {
-    return block.columns[static_cast<size_t>(column)][lane];
-  };
-  const uint64_t margin_class =
-      std::bit_cast<uint32_t>(std::max(get_column(ProbeColumn::kDistanceMargin), kMinMarginM)) >>
-      24;
-  const uint64_t is_equatorial = get_column(ProbeColumn::kAzimuthMargin) < kUnbounded ? 1 : 0;
-  return margin_class << 33 | is_equatorial << 32 |
-         std::bit_cast<uint32_t>(get_column(ProbeColumn::kDistance));
-}
+// A change pays for rebuilding this many rows.
+constexpr size_t kRowsPerChange = 16;
+constexpr size_t kMinChangeCount = 2 * kBlockRowCount;
+// The radius filter is about this much more selective than the plane filter, per metre.
+constexpr double kDistanceWeight = 7;
+// Keeps landed scenes apart, since their directions are body-fixed.
+constexpr double kLandedOffset = -100;
+constexpr uint32_t kNoId = UINT32_MAX;
 
 }  // namespace
 
-void ProbeTable::insert_row(const Probe& probe, const SceneSummary& scene, uint32_t& row_index) {
-  append_row(probe, scene, row_index);
-  record_change();
-}
-
-void ProbeTable::erase_row(uint32_t row_index) {
-  row_indexes_[row_index] = nullptr;
-  groups_[row_index / kGroupRowCount].lanes[row_index % kGroupRowCount / kBlockRowCount] &=
-      ~(1U << row_index % kBlockRowCount);
-  record_change();
-}
-
-void ProbeTable::append_row(const Probe& probe, const SceneSummary& scene, uint32_t& row_index) {
-  row_index = static_cast<uint32_t>(scenes_.size());
-  scenes_.push_back(scene);
-  row_indexes_.push_back(&row_index);
-  if (row_index % kGroupRowCount == 0) {
-    groups_.emplace_back();
-    group_ranges_.emplace_back();
-    blocks_.resize(blocks_.size() + kGroupBlockCount);
+uint32_t ProbeTable::insert_probe(const Probe& probe, const SceneSummary& scene) {
+  if (free_ids_.empty()) {
+    free_ids_.push_back(scenes_.size());
+    scenes_.emplace_back();
+    phases_.emplace_back();
+    coordinates_.emplace_back();
+    rows_.emplace_back();
   }
-  blocks_[row_index / kBlockRowCount].set_row(row_index % kBlockRowCount, probe);
-  group_ranges_.back().extend(get_radial_range(probe));
-  Group& group = groups_.back();
-  const size_t block_index = row_index % kGroupRowCount / kBlockRowCount;
-  UniverseTime& end_time = group.end_times[block_index];
-  if (group.lanes[block_index] == 0 || end_time < scene.interval.end) end_time = scene.interval.end;
-  group.lanes[block_index] |= 1U << row_index % kBlockRowCount;
-}
-
-void ProbeTable::record_change() {
-  if (++change_count_ > std::max(kMinChangeCount, scenes_.size() / kRowsPerChange)) sort_rows();
-}
-
-void ProbeTable::sort_rows() {
-  const ProbeTable old = std::exchange(*this, {});
-  std::vector<std::pair<uint64_t, uint32_t>> keys_and_rows;
-  keys_and_rows.reserve(old.scenes_.size());
-  for (uint32_t row = 0; row < old.scenes_.size(); ++row) {
-    if (old.row_indexes_[row] == nullptr) continue;
-    keys_and_rows.emplace_back(
-        make_sort_key(old.blocks_[row / kBlockRowCount], row % kBlockRowCount), row);
+  if (free_rows_.empty()) {
+    levels_[0].emplace_back();
+    ids_.resize(ids_.size() + kBlockRowCount, kNoId);
+    for (size_t lane = 1; lane <= kBlockRowCount; ++lane) free_rows_.push_back(ids_.size() - lane);
   }
-  std::ranges::sort(keys_and_rows);
-  // The rows until the next sort then cause no reallocation.
-  blocks_.reserve(old.blocks_.size() + old.blocks_.size() / kRowsPerChange + kGroupBlockCount);
-  for (std::span rest(keys_and_rows); !rest.empty();) {
-    const std::span group = rest.first(std::min(rest.size(), kGroupRowCount));
-    rest = rest.subspan(group.size());
-    std::ranges::sort(group, {},
-                      [&](const auto& entry) { return old.scenes_[entry.second].interval.end; });
-    for (const auto& [key, row] : group) {
-      append_row(old.blocks_[row / kBlockRowCount].get_row(row % kBlockRowCount), old.scenes_[row],
-                 *old.row_indexes_[row]);
+  const uint32_t id = free_ids_.back();
+  free_ids_.pop_back();
+  const uint32_t row = rows_[id] = free_rows_.back();
+  free_rows_.pop_back();
+
+  const bool is_landed = scene.tube->get_tube().reference.is_landed;
+  const double distance_m = probe[ProbeColumn::kDistance];
+  const auto [x, y, z] = is_landed ? probe.get_vector(ProbeColumn::kSurfaceX) * (1 / distance_m)
+                                   : probe.get_vector(ProbeColumn::kDirectionX);
+  const double height = kDistanceWeight * std::log(distance_m) + (is_landed ? kLandedOffset : 0);
+  // They only order the rows, for which a scene at the centre of the body needs no valid value.
+  std::ranges::transform(std::array{x, y, z, height}, coordinates_[id].begin(), [](double value) {
+    return std::isfinite(value) ? static_cast<float>(value) : 0;
+  });
+  scenes_[id] = scene;
+  phases_[id] = PhaseProbe(probe);
+  ids_[row] = id;
+  levels_[0][row / kBlockRowCount].set_row(row % kBlockRowCount, probe);
+  ++change_count_;
+  rebuild_if_needed();
+  return id;
+}
+
+void ProbeTable::erase_probe(uint32_t id) {
+  const uint32_t row = rows_[id];
+  levels_[0][row / kBlockRowCount].clear_row(row % kBlockRowCount);
+  ids_[row] = kNoId;
+  free_ids_.push_back(id);
+  if (get_probe_count() == 0) {
+    *this = {};
+  } else if (row >= get_sorted_row_count()) {
+    free_rows_.push_back(row);
+    --change_count_;
+  } else {
+    ++change_count_;
+    rebuild_if_needed();
+  }
+}
+
+void ProbeTable::rebuild_if_needed() {
+  if (change_count_ > std::max(kMinChangeCount, get_probe_count() / kRowsPerChange)) rebuild_tree();
+}
+
+// Into the order of a k-d tree. No split divides a node unless the node has all of `points`.
+void ProbeTable::sort_points(std::span<Point> points) {
+  if (points.size() <= kBlockRowCount) return;
+  Coordinates low = points.front().coordinates;
+  Coordinates high = low;
+  // A sample is faster, and ignores outliers.
+  for (size_t index = 0; index < points.size(); index += points.size() / 32 + 1) {
+    for (size_t dimension = 0; dimension < low.size(); ++dimension) {
+      low[dimension] = std::min(low[dimension], points[index].coordinates[dimension]);
+      high[dimension] = std::max(high[dimension], points[index].coordinates[dimension]);
     }
   }
+  Coordinates widths;
+  std::ranges::transform(high, low, widths.begin(), std::minus());
+  const size_t dimension = std::ranges::max_element(widths) - widths.begin();
+
+  size_t node_size = kBlockRowCount;
+  while (node_size * kBlockRowCount < points.size()) node_size *= kBlockRowCount;
+  const size_t first_count = (points.size() / node_size + 1) / 2 * node_size;
+  std::ranges::nth_element(
+      points, points.begin() + first_count, {},
+      [dimension](const Point& point) { return point.coordinates[dimension]; });
+  sort_points(points.first(first_count));
+  sort_points(points.subspan(first_count));
 }
 
-// No branch depends on a group or a block, since it would be mispredicted.
-void ProbeTable::select_rows(const RadialRange& range, UniverseTime time,
-                             ProbeSelection& selection) const {
-  for (size_t first = 0; first < groups_.size(); first += kGroupsPerMask) {
-    uint64_t mask = 0;
-    for (size_t index = std::min(groups_.size(), first + kGroupsPerMask); index-- > first;) {
-      const auto [low, high] = group_ranges_[index];
-      mask = mask << 1 | (uint64_t{low <= range.high} & uint64_t{range.low <= high});
-    }
-    size_t count = selection.size();
-    selection.resize(count + kGroupBlockCount * std::popcount(mask),
-                     boost::container::default_init);
-    for (; mask != 0; mask &= mask - 1) {
-      const size_t group_index = first + std::countr_zero(mask);
-      const Group& group = groups_[group_index];
-      for (size_t index = 0; index < kGroupBlockCount; ++index) {
-        const size_t block_index = group_index * kGroupBlockCount + index;
-        const SceneSummary* scenes =
-            scenes_.data() + std::min(block_index * kBlockRowCount, scenes_.size());
-        selection[count] = {&blocks_[block_index], scenes, group.lanes[index]};
-        count += size_t{group.lanes[index] != 0} & size_t{time < group.end_times[index]};
-      }
-    }
-    selection.resize(count);
+void ProbeTable::rebuild_tree() {
+  const auto count_blocks = [](size_t row_count) {
+    return (row_count + kBlockRowCount - 1) / kBlockRowCount;
+  };
+  std::vector<Point> points;
+  points.reserve(get_probe_count());
+  for (const uint32_t id : ids_) {
+    if (id != kNoId) points.push_back({coordinates_[id], id});
   }
+  sort_points(points);
+
+  sorted_block_count_ = count_blocks(points.size());
+  std::vector<BoundsBlock> blocks;
+  // The rows until the next rebuild then cause no reallocation.
+  blocks.reserve(sorted_block_count_ +
+                 count_blocks(kMinChangeCount + points.size() / (kRowsPerChange - 1) + 1));
+  blocks.resize(sorted_block_count_);
+  ids_.assign(get_sorted_row_count(), kNoId);
+  for (uint32_t row = 0; row < points.size(); ++row) {
+    const uint32_t old_row = std::exchange(rows_[points[row].id], row);
+    ids_[row] = points[row].id;
+    blocks[row / kBlockRowCount].copy_row(
+        row % kBlockRowCount, levels_[0][old_row / kBlockRowCount], old_row % kBlockRowCount);
+  }
+  levels_.clear();
+  levels_.push_back(std::move(blocks));
+  do {
+    const std::vector<BoundsBlock>& children = levels_.back();
+    std::vector<BoundsBlock> parents(count_blocks(children.size()));
+    for (size_t row = 0; row < children.size(); ++row)
+      parents[row / kBlockRowCount].set_row(row % kBlockRowCount, children[row].enclose_rows());
+    levels_.push_back(std::move(parents));
+  } while (levels_.back().size() > 1);
+  free_rows_.clear();
+  change_count_ = 0;
+}
+
+void ProbeTable::find_scenes(const BoundsQuery& query, SceneCandidates& candidates) const {
+  std::array<RowIndexes, 2> buffers;
+  RowIndexes* input = &buffers[0];
+  RowIndexes* output = &buffers[1];
+  if (levels_.size() > 1) input->push_back(0);
+  for (size_t level = levels_.size() - 1; level > 0; --level) {
+    filter_bounds(query, levels_[level], *input, *output);
+    std::swap(input, output);
+  }
+  for (size_t block = sorted_block_count_; block < levels_[0].size(); ++block)
+    input->push_back(block);
+  filter_bounds(query, levels_[0], *input, *output);
+  for (uint32_t& index : *output) index = ids_[index];
+  if (!query.is_landed) filter_phases(query.key, phases_, *output);
+  for (const uint32_t id : *output) __builtin_prefetch(candidates.emplace_back(&scenes_[id]));
 }
 
 }  // namespace subspace

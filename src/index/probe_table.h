@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "index/filter.h"
 #include "index/prepared_tube.h"
 
@@ -15,45 +17,52 @@ struct SceneSummary {
   const PreparedTube* tube = nullptr;
 };
 
-// Probes of scenes around one body. Queries outnumber changes a hundred times, so the rows
-// are sorted again after every few changes: into groups by radial range, and within each group by
-// the end of the scene. A query then reads full blocks, and few that end before its time.
+using SceneCandidates = absl::InlinedVector<const SceneSummary*, 16>;
+
+// Probes of scenes around one body, in a bounding volume hierarchy. A node is itself a probe, which
+// contains the 16 below it, so the filters of the rows also prune the tree. Queries outnumber
+// changes, so new rows stay outside the tree only until there are enough to pay for a rebuild.
 class ProbeTable {
  public:
-  // It includes some erased rows.
-  size_t get_row_count() const { return scenes_.size(); }
+  size_t get_probe_count() const { return scenes_.size() - free_ids_.size(); }
 
-  // The table keeps `row_index` up to date until the row is erased.
-  void insert_row(const Probe& probe, const SceneSummary& scene, uint32_t& row_index);
-  void erase_row(uint32_t row_index);
+  // Returns the id of the probe.
+  uint32_t insert_probe(const Probe& probe, const SceneSummary& scene);
+  void erase_probe(uint32_t id);
 
-  // Adds at least the rows that overlap `range`, and whose scenes end after `time`. They are
-  // valid until the next change.
-  void select_rows(const RadialRange& range, UniverseTime time, ProbeSelection& selection) const;
+  // Appends at least the scenes that `query` meets. They are valid until the next change.
+  void find_scenes(const BoundsQuery& query, SceneCandidates& candidates) const;
 
  private:
-  static constexpr size_t kGroupBlockCount = 4;
-  static constexpr size_t kGroupRowCount = kGroupBlockCount * kBlockRowCount;
+  // The direction from the body, and a logarithm of the distance.
+  using Coordinates = std::array<float, 4>;
 
-  // Its bounds include the erased rows.
-  struct Group {
-    std::array<UniverseTime, kGroupBlockCount> end_times{};
-    std::array<LaneMask, kGroupBlockCount> lanes{};
+  struct Point {
+    Coordinates coordinates;
+    uint32_t id;
   };
 
-  void append_row(const Probe& probe, const SceneSummary& scene, uint32_t& row_index);
-  void record_change();
-  void sort_rows();
+  static void sort_points(std::span<Point> points);
+  size_t get_sorted_row_count() const { return sorted_block_count_ * kBlockRowCount; }
+  void rebuild_if_needed();
+  void rebuild_tree();
 
-  // Parallel. New rows are at the end, and an erased one has a null index.
+  // Indexed by id.
   std::vector<SceneSummary> scenes_;
-  std::vector<uint32_t*> row_indexes_;
-  // kGroupBlockCount for each group.
-  std::vector<ProbeBlock> blocks_;
-  // Parallel.
-  std::vector<Group> groups_;
-  std::vector<RadialRange> group_ranges_;
-  // Since the last sort_rows().
+  std::vector<PhaseProbe> phases_;
+  std::vector<Coordinates> coordinates_;
+  std::vector<uint32_t> rows_;
+  std::vector<uint32_t> free_ids_;
+
+  // The first level has the probes: the sorted blocks, and then those of newer rows. Each further
+  // level has a row for each sorted block of the level before it.
+  std::vector<std::vector<BoundsBlock>> levels_{1};
+  size_t sorted_block_count_ = 0;
+  // Indexed by the row in the first level.
+  std::vector<uint32_t> ids_;
+  // Beyond the sorted blocks.
+  std::vector<uint32_t> free_rows_;
+  // The rows beyond the sorted blocks, and the erased rows within them.
   size_t change_count_ = 0;
 };
 

@@ -26,7 +26,8 @@ class IndexQuery final : public IndexSearch {
   void search_source(const CandidateSource& source,
                      absl::FunctionRef<bool(const IndexEntry&)> is_eligible) override;
 
-  // Both describe the searches so far.
+  // These describe the searches so far.
+  std::span<const Probe> get_probes() const { return probes_; }
   double get_radius() const { return prepared_.get_tube().radius_m; }
   size_t get_candidate_count() const { return candidates_.size(); }
 

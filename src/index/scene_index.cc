@@ -11,33 +11,13 @@ struct SceneIndex::Scene {
   uint64_t key;
   PreparedTube tube;
   size_t table_index = 0;
-  // The table writes to them, so they never move.
-  std::vector<uint32_t> row_indexes;
+  absl::InlinedVector<uint32_t, 4> probe_ids;
 };
 
 namespace {
 
-// A table is sorted in one task, which then takes about 2 ms. A larger one would be hardly more
-// selective.
-constexpr size_t kMaxTableRowCount = 8192;
-
-// A tube that ends within seconds of its epoch spans much less than its orbit does.
-std::optional<RadialRange> find_short_radial_range(const SolarSystem& system, const Tube& tube) {
-  const Motion& motion = tube.reference;
-  if (motion.is_landed || tube.interval.start < motion.epoch ||
-      tube.interval.end > motion.epoch + 3s)
-    return std::nullopt;
-  const Body& body = system.get_body(motion.body);
-  const auto [position, velocity] = make_conic(body, motion).get_initial_state();
-  const double distance_m = norm(position);
-  const double duration_s = to_seconds(tube.interval.end - motion.epoch);
-  // Gravity is at most four times as strong until the distance has halved.
-  const double max_gravity = 4 * body.mu / (distance_m * distance_m);
-  const double change_m = (norm(velocity) + max_gravity * duration_s / 2) * duration_s +
-                          get_effective_radius(tube, tube.interval.start);
-  if (!(change_m < distance_m / 2)) return std::nullopt;
-  return RadialRange{distance_m - change_m, distance_m + change_m};
-}
+// A table is rebuilt in one task, which then takes about 4 ms.
+constexpr size_t kMaxTableProbeCount = 32'768;
 
 }  // namespace
 
@@ -52,16 +32,14 @@ void SceneIndex::insert_scene(uint64_t key, const Tube& tube) {
   scene->tube.cache_start_state();
   const SceneSummary summary{key, tube.interval, &scene->tube};
 
-  const std::vector<Probe> probes = make_probes(scene->tube);
-  scene->row_indexes.resize(probes.size());
   std::vector<ProbeTable>& tables = probes_[tube.reference.body.value];
   const auto has_capacity = [](const ProbeTable& table) {
-    return table.get_row_count() < kMaxTableRowCount;
+    return table.get_probe_count() < kMaxTableProbeCount;
   };
   scene->table_index = std::ranges::find_if(tables, has_capacity) - tables.begin();
   if (scene->table_index == tables.size()) tables.emplace_back();
-  for (size_t index = 0; index < probes.size(); ++index)
-    tables[scene->table_index].insert_row(probes[index], summary, scene->row_indexes[index]);
+  for (const Probe& probe : make_probes(scene->tube))
+    scene->probe_ids.push_back(tables[scene->table_index].insert_probe(probe, summary));
   scenes_.emplace(key, std::move(scene));
 }
 
@@ -70,15 +48,14 @@ void SceneIndex::erase_scene(uint64_t key) {
   if (found == scenes_.end()) return;
   const Scene& scene = *found->second;
   ProbeTable& table = probes_[scene.tube.get_body().id.value][scene.table_index];
-  // Each erasure may change the later indexes.
-  for (const uint32_t& row_index : scene.row_indexes) table.erase_row(row_index);
+  for (const uint32_t id : scene.probe_ids) table.erase_probe(id);
   scenes_.erase(found);
 }
 
 std::vector<SceneMatch> SceneIndex::find_matches(
     const Tube& envelope, std::span<const Tube> tubes,
     absl::FunctionRef<bool(uint64_t key)> is_skipped) const {
-  Candidates candidates = find_candidates(envelope);
+  SceneCandidates candidates = find_candidates(envelope);
   std::ranges::sort(candidates, {}, &SceneSummary::key);
   candidates.erase(std::ranges::unique(candidates, {}, &SceneSummary::key).begin(),
                    candidates.end());
@@ -101,19 +78,11 @@ std::vector<SceneMatch> SceneIndex::find_matches(
   return matches;
 }
 
-SceneIndex::Candidates SceneIndex::find_candidates(const Tube& tube) const {
-  const bool is_landed = tube.reference.is_landed;
-  const OrbitKey key = make_orbit_key(system_, tube);
-  const RadialRange range =
-      find_short_radial_range(system_, tube).value_or(get_radial_range(key, is_landed));
-  ProbeSelection selection;
-  Candidates candidates;
-  for (const ProbeTable& table : probes_[tube.reference.body.value]) {
-    selection.clear();
-    table.select_rows(range, tube.interval.start, selection);
-    filter_probes(key, is_landed, selection);
-    append_selected_values(selection, candidates);
-  }
+SceneCandidates SceneIndex::find_candidates(const Tube& tube) const {
+  const BoundsQuery query(system_, tube);
+  SceneCandidates candidates;
+  for (const ProbeTable& table : probes_[tube.reference.body.value])
+    table.find_scenes(query, candidates);
   return candidates;
 }
 

@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "common/hash_map.h"
@@ -45,10 +44,8 @@ class SceneIndex {
  private:
   struct Scene;
 
-  using Candidates = absl::InlinedVector<const SceneSummary*, 16>;
-
   // At least the scenes that `tube` meets, some of them repeatedly.
-  Candidates find_candidates(const Tube& tube) const;
+  SceneCandidates find_candidates(const Tube& tube) const;
 
   const SolarSystem& system_;
   HashMap<uint64_t, std::unique_ptr<Scene>> scenes_;

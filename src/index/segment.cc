@@ -2,22 +2,21 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "index/filter.h"
 #include "index/leaf_search.h"
 
 namespace subspace {
 namespace {
 
-KeySelection select_leaf_rows(const SegmentArrays& arrays, std::span<const KdNode* const> leaves) {
-  KeySelection selection;
-  for (const KdNode* leaf : leaves) {
-    for (size_t row = 0; row < leaf->entry_count; row += kBlockRowCount) {
-      const size_t lane_count = std::min(leaf->entry_count - row, kBlockRowCount);
-      selection.push_back({&arrays.blocks[leaf->link + row / kBlockRowCount],
-                           &arrays.entries[leaf->first_entry + row], (1U << lane_count) - 1});
-    }
-  }
-  return selection;
+// Replaces `rows` with the indexes of the entries of `leaves` that pass the filters.
+void select_leaf_rows(const SegmentArrays& arrays, std::span<const KdNode* const> leaves,
+                      bool is_landed, const Probe& probe, RowIndexes& rows) {
+  boost::container::small_vector<LeafSelection, LeafSearch::kFlyingBatchSize> selection;
+  for (const KdNode* leaf : leaves)
+    selection.push_back({&arrays.leaves[leaf->link], leaf->first_entry, leaf->entry_count});
+  filter_leaves({selection.data(), selection.size()}, is_landed, probe, rows);
+  if (!is_landed) filter_phases(arrays.phase_keys, probe, rows);
 }
 
 bool may_select_node(const KdNode& node, bool is_landed, TimeInterval interval,
@@ -60,14 +59,15 @@ void Segment::append_all_entries(EntryPointers& output) const {
 void Segment::visit_candidates(const Tube& query, const Probe& probe, DecodedEntries& /*storage*/,
                                CandidateVisitor visit) const {
   EntryPointers candidates;
+  RowIndexes rows;
   for (const KdTree& tree : arrays_.trees) {
     if (!tree.may_meet(query)) continue;
     const LeafSearch search(arrays_.nodes, tree.is_landed, query.interval, probe);
     search.visit_leaves(tree.root, [&](std::span<const KdNode* const> leaves) {
-      KeySelection selection = select_leaf_rows(arrays_, leaves);
-      filter_keys(selection, tree.is_landed, probe);
+      select_leaf_rows(arrays_, leaves, tree.is_landed, probe, rows);
       candidates.clear();
-      append_selected_values(selection, candidates);
+      for (const uint32_t row : rows)
+        prefetch_object(candidates.emplace_back(&arrays_.entries[row]));
       visit(candidates);
     });
   }
@@ -97,8 +97,7 @@ size_t Segment::visit_filtered_candidates(const Tube& query, const EntryFilter& 
             0)
           continue;
         if (!filter.orbit || tree.is_landed ||
-            filter.orbit->may_select(arrays_.blocks[node.link + row / kBlockRowCount],
-                                     row % kBlockRowCount)) {
+            filter.orbit->may_select(arrays_.leaves[node.link], row, arrays_.phase_keys[index])) {
           __builtin_prefetch(candidates.emplace_back(&arrays_.entries[index]));
         }
       }

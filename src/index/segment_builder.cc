@@ -7,14 +7,12 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kLeafSize = 4 * kBlockRowCount;
-
-// The extent of a typical query in each dimension. A node is split where it is widest by
-// comparison.
-constexpr float kQueryNormalExtent = 0.015F;
-constexpr float kQueryRelativeDistanceExtent = 0.01F;
-constexpr float kQuerySurfaceExtentM = 60e3F;
+// The extent of a typical query in each dimension.
+constexpr float kQueryNormalExtent = 0.08F;
+constexpr float kQueryDiameterM = 60e3F;
 constexpr float kQueryDurationMs = 60e3F;
+// A split of one apsis narrows the radial range of only one child.
+constexpr float kApsisWeight = 0.45F;
 
 enum Dimension { kX, kY, kZ, kInversePeriapsis, kInverseApoapsis, kStart, kDimensionCount };
 using Coordinates = std::array<float, kDimensionCount>;
@@ -42,6 +40,8 @@ TreeClass classify_tube(const Tube& tube) {
   return {tube.reference.body, tube.reference.is_landed, limit_ms};
 }
 
+// The chance that a query meets a node is a product of one factor each for the axis, the distance
+// and the time. This returns the dimension that has the largest share in its factor.
 size_t choose_split_dimension(std::span<const Point> points, const TreeClass& tree_class) {
   Coordinates low = points.front().coordinates;
   Coordinates high = low;
@@ -52,15 +52,23 @@ size_t choose_split_dimension(std::span<const Point> points, const TreeClass& tr
       high[dimension] = std::max(high[dimension], points[index].coordinates[dimension]);
     }
   }
-  const float axis = tree_class.is_landed ? kQuerySurfaceExtentM : kQueryNormalExtent;
-  const float radial = kQueryRelativeDistanceExtent * high[kInversePeriapsis];
-  const Coordinates extents{axis,   axis,   axis,
-                            radial, radial, kQueryDurationMs + tree_class.max_duration_ms / 8};
   Coordinates widths;
-  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-    widths[dimension] = (high[dimension] - low[dimension]) / extents[dimension];
+  std::ranges::transform(high, low, widths.begin(), std::minus());
+  const float inverse_distance = high[kInversePeriapsis];
+  const float radial_factor = inverse_distance - low[kInverseApoapsis] +
+                              kQueryDiameterM * inverse_distance * inverse_distance;
+  Coordinates shares;
+  for (const Dimension axis : {kX, kY, kZ}) {
+    // The planes through a point form a curve, which crosses a box in proportion to its perimeter.
+    shares[axis] = widths[axis] / (tree_class.is_landed
+                                       ? widths[axis] + kQueryDiameterM
+                                       : widths[kX] + widths[kY] + widths[kZ] + kQueryNormalExtent);
   }
-  return std::ranges::max_element(widths) - widths.begin();
+  for (const Dimension apsis : {kInversePeriapsis, kInverseApoapsis})
+    shares[apsis] = kApsisWeight * widths[apsis] / radial_factor;
+  shares[kStart] =
+      widths[kStart] / (widths[kStart] + kQueryDurationMs + tree_class.max_duration_ms / 8);
+  return std::ranges::max_element(shares) - shares.begin();
 }
 
 void extend_bounds(KdNode& node, const KdNode& other) {
@@ -86,7 +94,8 @@ class SegmentBuilder {
       points_by_class[classify_tube(input_[index]->tube)].push_back(make_point(index));
     }
     output_.entries.reserve(input_.size());
-    output_.blocks.reserve(input_.size() / kBlockRowCount + points_by_class.size());
+    output_.phase_keys.reserve(input_.size());
+    output_.leaves.reserve(input_.size() / kLeafRowCount + points_by_class.size());
     for (auto& [tree_class, points] : points_by_class) {
       const uint32_t root = build_subtree(points, tree_class);
       output_.trees.push_back(
@@ -111,16 +120,16 @@ class SegmentBuilder {
   }
 
   // Keys are computed a second time here, which saves 56 bytes per entry during the build.
-  KdNode build_leaf(std::span<const Point> points) {
+  KdNode build_leaf(std::span<const Point> points, bool is_landed) {
     KdNode leaf{.entry_count = static_cast<uint32_t>(points.size()),
                 .first_entry = static_cast<uint32_t>(output_.entries.size()),
-                .link = static_cast<uint32_t>(output_.blocks.size())};
+                .link = static_cast<uint32_t>(output_.leaves.size())};
+    std::array<OrbitKey, kLeafRowCount> keys;
     for (const Point& point : points) output_.entries.push_back(*input_[point.input_index]);
     for (size_t index = 0; index < points.size(); ++index) {
       const Tube& tube = output_.entries[leaf.first_entry + index].tube;
-      const OrbitKey key = make_orbit_key(system_, tube);
-      if (index % kBlockRowCount == 0) output_.blocks.emplace_back();
-      output_.blocks.back().set_row(index % kBlockRowCount, key);
+      const OrbitKey& key = keys[index] = make_orbit_key(system_, tube);
+      output_.phase_keys.emplace_back(key);
 
       const Coordinates& coordinates = points[index].coordinates;
       const std::array axis{coordinates[kX], coordinates[kY], coordinates[kZ]};
@@ -129,17 +138,18 @@ class SegmentBuilder {
                     {axis, axis, static_cast<float>(range.low), static_cast<float>(range.high),
                      tube.interval, key[KeyColumn::kTubeRadius]});
     }
+    output_.leaves.emplace_back(std::span(keys).first(points.size()), is_landed);
     return leaf;
   }
 
   uint32_t build_subtree(std::span<Point> points, const TreeClass& tree_class) {
     const auto node_index = static_cast<uint32_t>(output_.nodes.size());
-    if (points.size() <= kLeafSize) {
-      output_.nodes.push_back(build_leaf(points));
+    if (points.size() <= kLeafRowCount) {
+      output_.nodes.push_back(build_leaf(points, tree_class.is_landed));
       return node_index;
     }
     // Splitting at a multiple of the leaf size fills all leaves but the last.
-    const size_t first_count = (points.size() / kLeafSize + 1) / 2 * kLeafSize;
+    const size_t first_count = (points.size() / kLeafRowCount + 1) / 2 * kLeafRowCount;
     const size_t dimension = choose_split_dimension(points, tree_class);
     std::ranges::nth_element(
         points, points.begin() + first_count, {},
@@ -160,13 +170,6 @@ class SegmentBuilder {
 };
 
 }  // namespace
-
-// Opposite normals describe the same plane.
-std::array<float, 3> get_tree_axis(const OrbitKey& key, bool is_landed) {
-  using enum KeyColumn;
-  const float sign = !is_landed && key[kAxisZ] < 0 ? -1 : 1;
-  return {sign * key[kAxisX], sign * key[kAxisY], sign * key[kAxisZ]};
-}
 
 SegmentArrays build_segment_arrays(const SolarSystem& system, const EntryPointers& entries) {
   return SegmentBuilder(system, entries).build_arrays();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "index/entry_source.h"
+#include "index/quantized_leaf.h"
 
 namespace subspace {
 
@@ -12,6 +13,7 @@ struct alignas(64) KdNode {
   Vector3 get_low_corner() const { return {min_axis[0], min_axis[1], min_axis[2]}; }
   Vector3 get_high_corner() const { return {max_axis[0], max_axis[1], max_axis[2]}; }
 
+  // Of get_tree_axis().
   std::array<float, 3> min_axis{kUnbounded, kUnbounded, kUnbounded};
   std::array<float, 3> max_axis{-kUnbounded, -kUnbounded, -kUnbounded};
   float min_distance = kUnbounded;
@@ -21,13 +23,10 @@ struct alignas(64) KdNode {
   // Zero in an inner node.
   uint32_t entry_count = 0;
   uint32_t first_entry = 0;
-  // The index of an inner node's second child, or of a leaf's first block. In a file, the offset of
-  // a packed leaf.
+  // The index of an inner node's second child, or of a leaf's QuantizedLeaf. In a file, the offset
+  // of a packed leaf.
   uint32_t link = 0;
 };
-
-// What KdNode's axes bound: a body-fixed position, or the orbit normal that points north.
-std::array<float, 3> get_tree_axis(const OrbitKey& key, bool is_landed);
 
 struct KdTree {
   bool may_meet(const Tube& query) const {
@@ -44,7 +43,9 @@ struct KdTree {
 struct SegmentArrays {
   std::vector<KdTree> trees;
   std::vector<KdNode> nodes;
-  std::vector<KeyBlock> blocks;
+  std::vector<QuantizedLeaf> leaves;
+  // Parallel.
+  std::vector<PhaseKey> phase_keys;
   std::vector<IndexEntry> entries;
 };
 

@@ -48,7 +48,7 @@ std::string encode_segment_file(const SolarSystem& system, std::span<const Index
   for (KdNode node : arrays.nodes) {
     if (node.entry_count > 0) {
       leaf.clear();
-      append_packed_leaf(leaf, node, arrays);
+      append_packed_leaf(leaf, system, node, arrays);
       node.link = static_cast<uint32_t>(leaves.size());
       leaves += encode_checked_block(leaf);
     }

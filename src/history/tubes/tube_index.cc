@@ -228,15 +228,16 @@ void TubeIndex::start_query(WaitingQuery request) {
 
   const Tube tube = make_query_tube(request.scene);
   const bool must_be_small = request.limits.size == QuerySize::kSmall;
-  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube);
+  IndexQuery query(system_, tube,
+                   {request.limits.vessel_count, position_tolerance_m_ + kMinSceneRadiusM});
+  std::vector<VesselId> stale_vessels =
+      stale_vessels_.find_vessels(tube.reference.body, query.get_probes());
   const auto is_selected = make_shard_filter(request.shards, shard_count_);
   std::erase_if(stale_vessels, [&](VesselId vessel) { return !is_selected(vessel); });
   if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount)
     return fail_query(std::move(request.on_done), make_size_error());
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
 
-  IndexQuery query(system_, tube,
-                   {request.limits.vessel_count, position_tolerance_m_ + kMinSceneRadiusM});
   HeadSegments segments = heads_.start_search(query, is_selected);
   request.position_tolerance_m = position_tolerance_m_;
   StartedQuery started{std::move(query), request.shards, std::move(segments)};

@@ -323,14 +323,50 @@ TEST_P(IndexTest, SceneIndexEqualsAFullScan) {
   EXPECT_GT(match_count, 4000);
 }
 
+// Thousands of scenes give a tree of three levels, whose nodes are narrow enough to exclude some.
+TEST_P(IndexTest, LargeSceneIndexEqualsAFullScan) {
+  SceneIndex index(system);
+  std::vector<PreparedTube> scenes;
+  const auto draw_scene = [&] {
+    const UniverseTime start = UniverseTime() + generator.draw_duration(1h, 100 * kYear);
+    const double radius_m = system.get_body(kEarth).radius_m;
+    const Motion motion =
+        generator.draw_integer(10) == 0
+            ? make_landed_motion(kEarth, start, generator.draw_vector(radius_m))
+            : generator.draw_orbit(kEarth, start, radius_m + generator.draw_uniform(1e4, 1e6),
+                                   generator.draw_log_uniform(1e-5, 0.7),
+                                   generator.draw_log_uniform(0.1, 180));
+    return PreparedTube(system,
+                        {motion, 29e3, {start, start + generator.draw_duration(40s, 10min)}});
+  };
+  for (uint64_t key = 0; key < 5000; ++key)
+    index.insert_scene(key, scenes.emplace_back(draw_scene()).get_tube());
+  for (int step = 0; step < 200; ++step) {
+    for (int count = 0; count < 20; ++count) {
+      const uint64_t key = generator.draw_integer(scenes.size());
+      index.insert_scene(key, (scenes[key] = draw_scene()).get_tube());
+    }
+    const PreparedTube vessel(
+        system, generator.draw_neighbour(scenes[generator.draw_integer(scenes.size())].get_tube()));
+    std::vector<SceneMatch> expected;
+    for (uint64_t key = 0; key < scenes.size(); ++key) {
+      if (const auto time = find_first_contact(scenes[key], vessel))
+        expected.push_back({key, *time});
+    }
+    match_count += expected.size();
+    ASSERT_EQ(index.find_matches(vessel.get_tube()), expected) << step;
+  }
+  EXPECT_GT(match_count, 40);
+}
+
 TEST_P(IndexTest, SceneIndexFindsScenesInEveryTableOfABody) {
   SceneIndex index(system);
   const Tube scene{make_landed_motion(BodyId(1), UniverseTime(0), {1e7, 0, 0}),
                    1000,
                    {UniverseTime(0), UniverseTime(1000)}};
   std::set<uint64_t> keys;
-  for (int step = 0; step < 60'000; ++step) {
-    const uint64_t key = generator.draw_integer(40'000);
+  for (int step = 0; step < 120'000; ++step) {
+    const uint64_t key = generator.draw_integer(80'000);
     if (step % 4 == 0) {
       keys.erase(key);
       index.erase_scene(key);
@@ -339,7 +375,7 @@ TEST_P(IndexTest, SceneIndexFindsScenesInEveryTableOfABody) {
       index.insert_scene(key, scene);
     }
   }
-  ASSERT_GT(keys.size(), 20'000);
+  ASSERT_GT(keys.size(), 40'000);
   EXPECT_TRUE(std::ranges::equal(index.find_matches(scene), keys, {}, &SceneMatch::key));
 }
 

@@ -119,6 +119,9 @@ TEST(Probes, StayBoundedAtTheHighestValidSpeed) {
 void expect_filters_pass_every_contact(uint64_t seed) {
   TubeGenerator generator(seed);
   int rejected_count = 0;
+  int rejected_leaf_count = 0;
+  int rejected_probe_count = 0;
+  Probe previous_probe = make_shell_probe();
   for (int iteration = 0; iteration < 50'000; ++iteration) {
     const Tube query = generator.draw_query();
     const Tube other = generator.draw_neighbour(query);
@@ -126,23 +129,52 @@ void expect_filters_pass_every_contact(uint64_t seed) {
     const OrbitKey key = make_orbit_key(solar_system, other);
     KeyBlock keys;
     keys.set_row(lane, key);
+    const bool is_landed = other.reference.is_landed;
+    // The other rows widen the steps of the leaf.
+    std::vector<OrbitKey> leaf_keys(1 + iteration % kLeafRowCount, key);
+    for (size_t count = generator.draw_integer(3); count > 0 && leaf_keys.size() > 1; --count) {
+      leaf_keys[generator.draw_integer(leaf_keys.size() - 1)] =
+          make_orbit_key(solar_system, generator.draw_neighbour(query));
+    }
+    const QuantizedLeaf leaf(leaf_keys, is_landed);
+    const std::vector<PhaseKey> phase_keys(leaf_keys.begin(), leaf_keys.end());
+    const LeafSelection selected_leaf{&leaf, 0, static_cast<uint32_t>(leaf_keys.size())};
+
     bool has_key_passed = false;
+    bool has_leaf_passed = false;
     bool has_probe_passed = false;
     for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
-      ProbeBlock probes;
-      probes.set_row(lane, probe);
       KeySelection selected_keys{{&keys, nullptr, 1U << lane}};
-      ProbeSelection selected_probes{{&probes, nullptr, 1U << lane}};
-      filter_keys(selected_keys, other.reference.is_landed, probe);
-      filter_probes(key, other.reference.is_landed, selected_probes);
+      filter_keys(selected_keys, is_landed, probe);
       has_key_passed |= !selected_keys.empty();
-      has_probe_passed |= !selected_probes.empty();
+
+      RowIndexes rows;
+      filter_leaves({&selected_leaf, 1}, is_landed, probe, rows);
+      if (!is_landed) filter_phases(phase_keys, probe, rows);
+      has_leaf_passed |= std::ranges::count(rows, leaf_keys.size() - 1) == 1;
+
+      // The node's other row is some other scene.
+      std::array<BoundsBlock, 2> blocks;
+      blocks[0].set_row(0, std::exchange(previous_probe, probe));
+      blocks[0].set_row(1, probe);
+      blocks[1].set_row(lane, blocks[0].enclose_rows());
+      filter_bounds(BoundsQuery(solar_system, other), blocks, {0, 1}, rows);
+      if (std::ranges::count(rows, 1) + std::ranges::count(rows, kBlockRowCount + lane) < 2)
+        continue;
+      rows = {0};
+      const PhaseProbe phase_probe(probe);
+      if (!is_landed) filter_phases(key, {&phase_probe, 1}, rows);
+      has_probe_passed |= !rows.empty();
     }
-    if (has_key_passed && has_probe_passed) continue;
+    rejected_leaf_count += has_leaf_passed ? 0 : 1;
+    rejected_probe_count += has_probe_passed ? 0 : 1;
+    if (has_key_passed && has_leaf_passed && has_probe_passed) continue;
     ++rejected_count;
     ASSERT_FALSE(find_first_contact(solar_system, query, other)) << iteration;
   }
   EXPECT_GT(rejected_count, 1000);
+  EXPECT_GT(rejected_leaf_count, 1000);
+  EXPECT_GT(rejected_probe_count, 1000);
 }
 
 TEST(Filters, AreConservativeWithEveryInstructionSet) {
