@@ -68,11 +68,13 @@ struct Gateways final : PeerNetwork {
 
   Endpoint get_local_endpoint() const override { return kLocalNode; }
   void set_handler(Service, PeerHandler* handler) override { server = handler; }
-  void send(Endpoint peer, Service service, const google::protobuf::MessageLite&) override {
-    send_bytes(peer, service, {});
+  void send(Endpoint peer, Service service, const google::protobuf::MessageLite& message) override {
+    SUBSPACE_CHECK(message.SerializeToString(&encoded_message));
+    send_bytes(peer, service, encoded_message);
   }
   void send_bytes(Endpoint peer, Service, std::string_view) override {
     internal::FeedCredit& credit = *get_request(peer.node.value).mutable_credit();
+    ++message_count;
     credit.set_applied_update_count(credit.applied_update_count() + 1);
   }
   bool is_link_up(NodeId) const override { return true; }
@@ -90,6 +92,8 @@ struct Gateways final : PeerNetwork {
   const uint32_t window_bytes;
   PeerHandler* server = nullptr;
   std::vector<internal::FeedServerMessage> messages;
+  std::string encoded_message;
+  uint64_t message_count = 0;
 };
 
 struct Pilot {
@@ -153,6 +157,7 @@ class DataNode {
   }
 
   SceneStatistics get_statistics() const { return server_->get_statistics(); }
+  uint64_t take_message_count() { return std::exchange(gateways_.message_count, 0); }
   std::map<std::string, double> take_cpu_seconds() { return std::exchange(cpu_seconds_, {}); }
 
  private:
@@ -375,6 +380,7 @@ void run_data_node(benchmark::State& state, const Layout& layout) {
   for (int64_t round = 0; round < (5 + kCheckpointIntervalS) * kRoundsPerSecond; ++round)
     node.run_round();
   node.take_cpu_seconds();
+  node.take_message_count();
   const SceneStatistics start = node.get_statistics();
   while (state.KeepRunning()) node.run_round();
 
@@ -386,6 +392,7 @@ void run_data_node(benchmark::State& state, const Layout& layout) {
   };
   state.counters["matches"] = get_rate(&SceneStatistics::match_query_count);
   state.counters["versions"] = get_rate(&SceneStatistics::sent_version_count);
+  state.counters["messages"] = static_cast<double>(node.take_message_count()) / duration_s;
   state.counters["queries"] = get_rate(&SceneStatistics::scene_query_count);
   state.counters["scenes"] = static_cast<double>(node.get_statistics().scene_count);
   state.counters["members"] = static_cast<double>(node.get_statistics().member_count);
@@ -404,9 +411,9 @@ const std::array kBenchmarks = {
     register_layout("small_window",
                     {.window_bytes = 4 * kMinFeedWindowBytes, .gateways_per_site = 8}),
     register_layout("steady", {.has_import = true}),
-    register_layout("third_of_cell", {10, 384, 8, 13, kMaxFeedWindowBytes, 1, true}),
-    register_layout("half_of_cell", {10, 384, 12, 13, kMaxFeedWindowBytes, 1, true}),
-    register_layout("cell", {10, 384, 24, 13, kMaxFeedWindowBytes, 1, true}),
+    register_layout("third_of_cell", {10, 384, 8, 40, kMaxFeedWindowBytes, 1, true}),
+    register_layout("half_of_cell", {10, 384, 12, 40, kMaxFeedWindowBytes, 1, true}),
+    register_layout("cell", {10, 384, 24, 40, kMaxFeedWindowBytes, 1, true}),
 };
 
 }  // namespace
