@@ -339,8 +339,7 @@ class DataNode {
     });
     measure_cpu("capture", [&] { checkpoint.on_written(); });
     if (replica_index > 0) return;
-    measure_cpu(
-        "flush", [&] { SUBSPACE_CHECK(store_->flush().ok()); }, CLOCK_PROCESS_CPUTIME_ID);
+    measure_cpu("flush", [&] { SUBSPACE_CHECK(store_->flush().ok()); }, CLOCK_PROCESS_CPUTIME_ID);
   }
 
   const Layout layout_;
@@ -387,7 +386,7 @@ void run_data_node(benchmark::State& state, const Layout& layout) {
   const double duration_s = static_cast<double>(state.iterations()) / kRoundsPerSecond;
   for (const auto& [name, cpu_s] : node.take_cpu_seconds())
     state.counters[name] = cpu_s / duration_s;
-  const auto get_rate = [&](uint64_t SceneStatistics::*count) {
+  const auto get_rate = [&](uint64_t SceneStatistics::* count) {
     return static_cast<double>(node.get_statistics().*count - start.*count) / duration_s;
   };
   state.counters["matches"] = get_rate(&SceneStatistics::match_query_count);
