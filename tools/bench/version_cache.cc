@@ -113,7 +113,8 @@ Status VersionCache::decode_version(const EncodedVersion& encoded, const SharedB
     version.base.assign_version(*message);
   } else {
     SUBSPACE_RETURN_IF_ERROR(apply_record(message->difference(), *message));
-    if (base.attributes != nullptr) restore_attributes(base.attributes->attributes, *message);
+    const std::string no_attributes;
+    restore_attributes(base.attributes ? base.attributes->attributes : no_attributes, *message);
   }
   describe_version(*message, version);
   return absl::OkStatus();
