@@ -78,12 +78,17 @@ void CheckpointScheduler::finish_step() {
 void CheckpointScheduler::finish_cycle() {
   if (host_.has_failed) return;
   ++host_.counters.checkpoint_rounds;
-  if (first_needed_segment_) host_.log->release_segments_before(*first_needed_segment_);
-
-  std::vector<Task> requests = std::exchange(current_requests_, {});
+  auto answer_requests = [this, requests = std::exchange(current_requests_, {})]() mutable {
+    // Posted, because the requester may destroy the host.
+    for (Task& on_done : requests) scope_.post(std::move(on_done));
+  };
+  if (first_needed_segment_) {
+    host_.log->release_segments_before(*first_needed_segment_,
+                                       scope_.guard(std::move(answer_requests)));
+  } else {
+    answer_requests();
+  }
   start_cycle();
-  // Posted, because the requester may destroy the host.
-  for (Task& on_done : requests) scope_.post(std::move(on_done));
 }
 
 }  // namespace subspace

@@ -25,9 +25,7 @@ Status SegmentWriter::resume_log(const LogRecovery& recovery) {
 }
 
 Status SegmentWriter::purge_segments() {
-  for (const std::string& name : std::exchange(spare_files_, {})) {
-    if (status_.ok()) status_ = files_.remove_file(name);
-  }
+  while (status_.ok() && !spare_files_.empty()) status_ = remove_last_spare_file();
   if (status_.ok()) status_ = start_segment();
   first_reusable_segment_ = header_.number;
   return status_;
@@ -53,11 +51,31 @@ Status SegmentWriter::write_end_marker() {
   return end_marker_->sync();
 }
 
-Status SegmentWriter::release_segments_before(SegmentNumber segment) {
-  while (status_.ok() && first_segment_ < std::min(segment, header_.number)) {
+// With too few spare files, each interval would remove some, and allocate and zero-fill others.
+void SegmentWriter::begin_release(SegmentNumber segment) {
+  constexpr size_t kExtraSpareFileCount = 2;
+  first_needed_segment_ = std::min(segment, header_.number);
+  spare_file_limit_ = std::min(std::exchange(started_segment_count_, 0) + kExtraSpareFileCount,
+                               options_.max_spare_segments);
+}
+
+StatusOr<bool> SegmentWriter::release_next_file() {
+  SUBSPACE_RETURN_IF_ERROR(status_);
+  if (first_segment_ < first_needed_segment_) {
     status_ = release_first_segment();
+  } else if (spare_files_.size() > spare_file_limit_) {
+    status_ = remove_last_spare_file();
+  } else {
+    return false;
   }
-  return status_;
+  SUBSPACE_RETURN_IF_ERROR(status_);
+  return true;
+}
+
+Status SegmentWriter::remove_last_spare_file() {
+  const std::string name = std::move(spare_files_.back());
+  spare_files_.pop_back();
+  return files_.remove_file(name);
 }
 
 // Keeps every byte after the damage for manual salvage.
@@ -90,6 +108,7 @@ Status SegmentWriter::start_segment(std::string_view first_payload) {
              .salt = header_.salt + 1,
              .previous_end_offset = end_offset_};
   end_offset_ = kDiskBlockBytes;
+  ++started_segment_count_;
 
   SUBSPACE_ASSIGN_OR_RETURN(file_, files_.open_file(spare_name));
   SUBSPACE_RETURN_IF_ERROR(file_->write(0, encode_segment_header(header_)));
@@ -124,8 +143,7 @@ Status SegmentWriter::write_record(std::string_view payload) {
 // The directory is synced for each segment, so that a power loss leaves no gap in their numbers.
 Status SegmentWriter::release_first_segment() {
   const std::string name = make_segment_name(first_segment_);
-  if (first_segment_ >= first_reusable_segment_ &&
-      spare_files_.size() < options_.max_spare_segments) {
+  if (first_segment_ >= first_reusable_segment_ && spare_files_.size() < spare_file_limit_) {
     spare_files_.push_back(
         fmt::format("{}{:016x}-{}", kSpareSegmentPrefix, header_.salt, first_segment_));
     SUBSPACE_RETURN_IF_ERROR(files_.rename_file(name, spare_files_.back()));

@@ -27,7 +27,11 @@ class SegmentWriter {
   Status append_record(std::string_view payload);
   // Writes and syncs the marker of the log's current end.
   Status record_end();
-  Status release_segments_before(SegmentNumber segment);
+  // Selects the segments before `segment` for release_next_file(). The spare files are then limited
+  // to about the number of segments that were started since the previous call.
+  void begin_release(SegmentNumber segment);
+  // Renames or removes one segment or excess spare file. Returns false if there was none.
+  StatusOr<bool> release_next_file();
   // Removes the spare files and starts a segment in a new file. No earlier segment is reused, so
   // every byte written so far leaves the disk when those are released.
   Status purge_segments();
@@ -41,13 +45,18 @@ class SegmentWriter {
   Status write_record(std::string_view payload);
   Status write_end_marker();
   Status release_first_segment();
+  Status remove_last_spare_file();
 
   FileSystem& files_;
   const WriteAheadLogOptions options_;
   Status status_;
   SegmentNumber first_segment_{1};
   SegmentNumber first_reusable_segment_;
+  SegmentNumber first_needed_segment_;
   std::vector<std::string> spare_files_;
+  size_t spare_file_limit_ = 0;
+  // Since begin_release().
+  size_t started_segment_count_ = 0;
 
   SegmentHeader header_;
   std::unique_ptr<File> file_;

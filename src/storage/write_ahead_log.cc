@@ -23,7 +23,7 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> wri
       on_failure_(std::move(on_failure)),
       current_segment_(writer_->get_current_segment()),
       sync_timer_(loop, [this] { start_sync(); }),
-      purge_timer_(loop, [this] { run_file_operation(&SegmentWriter::purge_segments); }),
+      purge_timer_(loop, [this] { purge_segments(); }),
       scope_(loop) {
   purge_timer_.start_periodic(purge_interval);
 }
@@ -34,15 +34,26 @@ void WriteAheadLog::commit(Task on_durable) {
   schedule_sync();
 }
 
-void WriteAheadLog::release_segments_before(SegmentNumber segment) {
-  run_file_operation(
-      [segment](SegmentWriter& writer) { return writer.release_segments_before(segment); });
+void WriteAheadLog::release_segments_before(SegmentNumber segment, Task on_done) {
+  loop_.run_in_background(
+      BackgroundQueue::kLog, [writer = writer_, segment] { writer->begin_release(segment); },
+      nullptr);
+  release_next_file(std::move(on_done));
 }
 
-void WriteAheadLog::run_file_operation(Callback<Status(SegmentWriter&)> operation) {
+void WriteAheadLog::release_next_file(Task on_done) {
   scope_.run_in_background(
-      BackgroundQueue::kLog,
-      [writer = writer_, operation = std::move(operation)]() mutable { return operation(*writer); },
+      BackgroundQueue::kLog, [writer = writer_] { return writer->release_next_file(); },
+      [this, on_done = std::move(on_done)](const StatusOr<bool>& has_released_file) mutable {
+        if (!has_released_file.ok()) return report_failure(has_released_file.status());
+        if (*has_released_file) return release_next_file(std::move(on_done));
+        if (on_done) on_done();
+      });
+}
+
+void WriteAheadLog::purge_segments() {
+  scope_.run_in_background(
+      BackgroundQueue::kLog, [writer = writer_] { return writer->purge_segments(); },
       [this](const Status& status) {
         if (!status.ok()) report_failure(status);
       });

@@ -20,8 +20,8 @@ struct WriteAheadLogOptions {
   uint64_t segment_bytes = uint64_t{16} << 20;
   // A new file is zero-filled this far ahead of its records, so most syncs change no metadata.
   uint64_t prewrite_bytes = uint64_t{256} << 10;
-  // Released segments that are kept for reuse.
-  size_t max_spare_segments = 16;
+  // Released segments that are kept for reuse, if the log has recently needed as many.
+  size_t max_spare_segments = 64;
   // All files are replaced this often and at each start, because they may hold redacted text.
   Duration purge_interval = 6h;
 };
@@ -51,7 +51,8 @@ class WriteAheadLog {
 
   // Bytes appended from now on go to this segment or a later one.
   SegmentNumber get_current_segment() const { return current_segment_; }
-  void release_segments_before(SegmentNumber segment);
+  // Takes one file at a time, so that syncs run in between. `on_done` may be null.
+  void release_segments_before(SegmentNumber segment, Task on_done = nullptr);
 
   // Callers bound the queue by this.
   size_t get_unsynced_bytes() const { return next_record_.size() + syncing_bytes_; }
@@ -65,7 +66,8 @@ class WriteAheadLog {
   WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> writer, Duration purge_interval,
                 Callback<void(Status)> on_failure);
 
-  void run_file_operation(Callback<Status(SegmentWriter&)> operation);
+  void purge_segments();
+  void release_next_file(Task on_done);
   void schedule_sync();
   void start_sync();
   void finish_sync(const StatusOr<SegmentNumber>& segment, std::vector<Task> callbacks);

@@ -22,7 +22,8 @@ void append_records(benchmark::State& state, uint64_t prewrite_bytes, size_t max
   SUBSPACE_CHECK(writer.resume_log({}).ok());
   const auto append_record = [&writer, payload = std::string(8 << 10, 'x')] {
     SUBSPACE_CHECK(writer.append_record(payload).ok());
-    SUBSPACE_CHECK(writer.release_segments_before(writer.get_current_segment()).ok());
+    writer.begin_release(writer.get_current_segment());
+    SUBSPACE_CHECK(writer.release_next_file().ok());
   };
   // The third segment is the first that can reuse a file.
   while (max_spare_segments > 0 && writer.get_current_segment().value < 3) append_record();

@@ -64,7 +64,10 @@ TEST(LogFormatTest, UnknownVersionIsRefusedAndNotTakenForCorruption) {
 // A log on a simulated machine whose record n holds make_payload(n).
 class LogFixture {
  public:
-  explicit LogFixture(uint64_t seed = 1) : simulation(seed) { reopen_log(); }
+  explicit LogFixture(uint64_t seed = 1, size_t max_spare_count = 1)
+      : max_spare_segments(max_spare_count), simulation(seed) {
+    reopen_log();
+  }
 
   static std::string make_payload(uint64_t number) {
     std::string payload;
@@ -86,7 +89,7 @@ class LogFixture {
                }).value();
     const WriteAheadLogOptions options{.segment_bytes = 8 * kDiskBlockBytes,
                                        .prewrite_bytes = 2 * kDiskBlockBytes,
-                                       .max_spare_segments = 1};
+                                       .max_spare_segments = max_spare_segments};
     const auto on_failure = [this](const Status& status) { failure = status; };
     log = WriteAheadLog::open(machine.get_loop(), machine.get_file_system(), options, recovery,
                               on_failure)
@@ -104,6 +107,12 @@ class LogFixture {
     return true;
   }
 
+  size_t count_files(std::string_view prefix) {
+    return std::ranges::count_if(machine.get_file_system().list_files().value(),
+                                 [&](const std::string& name) { return name.starts_with(prefix); });
+  }
+
+  const size_t max_spare_segments;
   Simulation simulation;
   SimulatedMachine machine{simulation, "node"};
   std::unique_ptr<WriteAheadLog> log;
@@ -156,7 +165,7 @@ TEST(WriteAheadLogTest, ReleasedTextLeavesAnIdleLogAfterThePurgeIntervalOrAResta
 TEST(WriteAheadLogTest, PowerLossAtAnyOperationKeepsEveryCommittedRecord) {
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);
-    LogFixture fixture(seed);
+    LogFixture fixture(seed, /*max_spare_count=*/1 + seed % 3 * 4);
     for (const uint64_t operation_count : {seed % 200, seed % 37}) {
       fixture.machine.cut_power_after_disk_operations(operation_count);
       while (fixture.commit_records(10)) {
@@ -199,6 +208,33 @@ TEST(WriteAheadLogTest, ReleasedSegmentsAreReusedOrRemoved) {
   }
   fixture.simulation.run_for(1s);
   EXPECT_EQ(fixture.machine.get_file_system().list_files()->size(), 2);
+}
+
+TEST(WriteAheadLogTest, CommitOvertakesTheReleaseOfManySegments) {
+  LogFixture fixture;
+  while (fixture.log->get_current_segment().value < 20) ASSERT_TRUE(fixture.commit_records(1));
+  fixture.log->release_segments_before(fixture.log->get_current_segment());
+  ASSERT_TRUE(fixture.commit_records(1));
+  EXPECT_GE(fixture.count_files("log-"), 18);
+  fixture.simulation.run_for(1s);
+  EXPECT_LE(fixture.count_files("log-"), 2);
+}
+
+TEST(WriteAheadLogTest, SpareFilesFollowTheSegmentsStartedBetweenReleases) {
+  LogFixture fixture(/*seed=*/1, /*max_spare_count=*/64);
+  const auto start_and_release = [&](uint64_t segment_count) {
+    const uint64_t last_segment = fixture.log->get_current_segment().value + segment_count;
+    while (fixture.log->get_current_segment().value < last_segment)
+      ASSERT_TRUE(fixture.commit_records(1));
+    fixture.log->release_segments_before(fixture.log->get_current_segment());
+    fixture.simulation.run_for(1s);
+  };
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    start_and_release(20);
+    EXPECT_EQ(fixture.count_files(kSpareSegmentPrefix), 20);
+  }
+  start_and_release(1);
+  EXPECT_EQ(fixture.count_files(kSpareSegmentPrefix), 3);
 }
 
 TEST(WriteAheadLogTest, FailedSyncIsFinalAndARecoveredRecordIsMadeDurable) {
