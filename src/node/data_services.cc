@@ -24,6 +24,9 @@ ReplicationOptions make_replication_options(const NodeContext& node, size_t grou
   const NodeOptions& options = node.options;
   ReplicationOptions replication = options.replication;
   replication.coalesces_wakeups = node.gateway_loops.empty();
+  // A main loop that serves no views commits about 135,000 updates a second at its usual load. This
+  // holds them until their periodic checkpoints. See journal/decisions/checkpoint-rate.md.
+  if (!node.scene_contexts.empty()) replication.preferred_log_memory_bytes = size_t{624} << 20;
   // If the windows of all groups could overflow a link's queue, a follower that is far behind would
   // reset the link with every attempt to catch up.
   replication.max_inflight_bytes = std::min(

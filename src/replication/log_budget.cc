@@ -39,7 +39,7 @@ bool LogBudget::can_propose(const LogUsage& group, size_t entry_bytes, size_t co
   }
   if (fits_in_reserve(group, entry_bytes)) return true;
   // Bulk data is checkpointed at once, so a longer queue for the store would gain nothing.
-  if (command_bytes > kBulkCommandBytes && total_.checkpointing_bytes > max_committed_bytes_ / 8) {
+  if (command_bytes > kBulkCommandBytes && total_.checkpointing_bytes > capacity_bytes_ / 16) {
     return false;
   }
   // Leaders stop before followers do, because a refused append is sent again and again.
@@ -76,7 +76,7 @@ bool LogBudget::needs_early_checkpoint(size_t byte_count) const {
 
 bool LogBudget::record_checkpoint(size_t byte_count) {
   unflushed_bytes_ += byte_count;
-  if (unflushed_bytes_ <= max_committed_bytes_) return false;
+  if (unflushed_bytes_ <= capacity_bytes_ / 2) return false;
   on_flush_queued();
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "replication/replication_options.h"
@@ -41,13 +42,16 @@ class LogBudget {
  public:
   explicit LogBudget(const ReplicationOptions& options)
       : capacity_bytes_(options.log_memory_bytes),
-        max_committed_bytes_(options.log_memory_bytes / 2),
+        max_committed_bytes_(
+            std::clamp(options.preferred_log_memory_bytes, capacity_bytes_, 3 * capacity_bytes_) /
+            2),
         max_proposed_bytes_(options.max_uncommitted_bytes) {}
 
   void set_group_count(size_t group_count) { group_count_ = group_count; }
   // Replaces `group`, which starts and must end empty, by `usage`.
   void update_usage(LogUsage& group, const LogUsage& usage);
   size_t get_used_bytes() const;
+  size_t get_max_used_bytes() const { return 2 * max_committed_bytes_; }
 
   // `entry_bytes` includes `command_bytes`.
   bool can_propose(const LogUsage& group, size_t entry_bytes, size_t command_bytes) const;

@@ -128,6 +128,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
 
   Duration get_log_sync_age() const override { return log->get_sync_age(); }
   size_t get_log_memory_bytes() const override { return log_budget.get_used_bytes(); }
+  size_t get_max_log_memory_bytes() const override { return log_budget.get_max_used_bytes(); }
 
   bool reconfigure_group(ShardId shard, std::span<const NodeId> voters,
                          uint64_t placement_version) override {

@@ -68,8 +68,9 @@ class ReplicaHost {
   virtual ReplicationCounters get_counters() const = 0;
   // How long the log's sync in progress has taken; zero if there is none.
   virtual Duration get_log_sync_age() const = 0;
-  // The used part of ReplicationOptions::log_memory_bytes.
+  // The used part of the LogBudget, and its limit.
   virtual size_t get_log_memory_bytes() const = 0;
+  virtual size_t get_max_log_memory_bytes() const = 0;
 
   // On the leader, takes the next step toward exactly `voters` and no learners: adds a learner,
   // promotes it once it has caught up, removes another member or transfers leadership. Call it

@@ -46,6 +46,9 @@ struct ReplicationOptions {
   size_t max_uncommitted_bytes = size_t{8} << 20;
   // For the entries that all groups hold in memory; see LogBudget.
   size_t log_memory_bytes = size_t{208} << 20;
+  // If this is more, the entries that await a checkpoint may use it instead, up to three times
+  // log_memory_bytes. Retention, bulk data and flushes keep their bounds.
+  size_t preferred_log_memory_bytes = 0;
   // Per group and follower. The sum over one link must stay below the bound of its queue.
   size_t max_inflight_bytes = size_t{512} << 10;
   // Checkpointed entries that each group keeps in memory, so that a slow follower needs no

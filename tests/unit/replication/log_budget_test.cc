@@ -71,5 +71,23 @@ TEST(LogBudgetRuleTest, HotGroupIsCheckpointedWhileItCanStillProposeFourTimesAsM
   EXPECT_TRUE(budget.can_propose(group, 1000, 1000));
 }
 
+TEST(LogBudgetRuleTest, PreferredMemoryPostponesOnlyEarlyCheckpoints) {
+  const ReplicationOptions options{.log_memory_bytes = 160 << 20,
+                                   .preferred_log_memory_bytes = 1000 << 20};
+  LogBudget budget(options);
+  budget.set_group_count(24);
+  EXPECT_EQ(budget.get_max_used_bytes(), 3 * options.log_memory_bytes);
+  LogUsage total;
+  budget.update_usage(total, {.committed_bytes = 140 << 20});
+  EXPECT_FALSE(budget.needs_early_checkpoint(12 << 20));
+  budget.update_usage(total, {.committed_bytes = 160 << 20});
+  EXPECT_TRUE(budget.needs_early_checkpoint(12 << 20));
+
+  budget.update_usage(total, {.committed_bytes = 20 << 20, .checkpointing_bytes = 11 << 20});
+  EXPECT_FALSE(budget.can_propose(total, 1 << 20, 1 << 20));
+  EXPECT_FALSE(budget.record_checkpoint(80 << 20));
+  EXPECT_TRUE(budget.record_checkpoint(1));
+}
+
 }  // namespace
 }  // namespace subspace
