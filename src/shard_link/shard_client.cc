@@ -33,7 +33,7 @@ ShardClient::~ShardClient() { context_->network.set_handler(Service::kShardClien
 void ShardClient::enable_update_batching(const ClusterClock& clock, Duration round_interval) {
   context_->update_batcher =
       std::make_unique<UpdateBatcher>(context_->loop, clock, round_interval, [this] {
-        for (const auto& connection : connections_) connection->send_deferred_calls();
+        for (const auto& connection : connections_) connection->send_deferred_updates();
       });
 }
 

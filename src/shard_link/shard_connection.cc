@@ -42,12 +42,12 @@ void ShardConnection::submit_update(UpdateCommand command, PayloadPatcher& patch
                    .has_payload_patch = command.has_payload_patch,
                    .submit_time = now},
                   [&](std::string& encoded) { append_update_command(encoded, origin, command); });
-  has_deferred_calls_ = context_.update_batcher && context_.update_batcher->try_defer_update();
-  if (!has_deferred_calls_) schedule_flush();
+  has_deferred_updates_ = context_.update_batcher && context_.update_batcher->try_defer_update();
+  if (!has_deferred_updates_) schedule_flush();
 }
 
-void ShardConnection::send_deferred_calls() {
-  if (std::exchange(has_deferred_calls_, false)) schedule_flush();
+void ShardConnection::send_deferred_updates() {
+  if (std::exchange(has_deferred_updates_, false)) schedule_flush();
 }
 
 void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_reply) {
@@ -59,10 +59,7 @@ CallId ShardConnection::add_call(ShardCall call, std::string encoded) {
   call.submit_time = context_.loop.get_time();
   // The fields after a definition have doubled its allocation.
   encoded.shrink_to_fit();
-  // A command awaits the leader's round anyway, so a frame of its own would not speed it up.
-  has_deferred_calls_ = call.kind != ShardCall::Kind::kQuery && context_.update_batcher &&
-                        context_.update_batcher->is_batch_pending();
-  if (!has_deferred_calls_) schedule_flush();
+  schedule_flush();
   calls_.add_call(std::move(call), [&](std::string& output) { output = std::move(encoded); });
   return CallId(calls_.get_next_number() - 1);
 }
@@ -169,7 +166,7 @@ void ShardConnection::handle_frame(NodeId sender, link::FrameReader& frame) {
          frame.read_message(message)) {
     handle_message(message);
   }
-  if (calls_.has_unsent_calls() && !has_deferred_calls_) schedule_flush();
+  if (calls_.has_unsent_calls() && !has_deferred_updates_) schedule_flush();
 }
 
 void ShardConnection::handle_message(link::LeaderMessage& message) {

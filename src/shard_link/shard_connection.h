@@ -47,7 +47,7 @@ class ShardConnection {
   // Fills in the submit time of `call`.
   CallId submit_command(const Command& command, ShardCall call);
   void submit_update(UpdateCommand command, PayloadPatcher& patcher, MonotonicTime now);
-  void send_deferred_calls();
+  void send_deferred_updates();
   void submit_query(const link::Query& query, ReplyCallback on_reply);
   void abandon_call(CallId call);
   bool send_if_attached(const link::GatewayMessage& message);
@@ -89,7 +89,7 @@ class ShardConnection {
   std::optional<link::FrameWriter> writer_;
   bool is_attached_ = false;
   bool is_flush_scheduled_ = false;
-  bool has_deferred_calls_ = false;
+  bool has_deferred_updates_ = false;
   uint64_t attachment_number_ = 0;
   MonotonicTime attach_deadline_;
   MonotonicTime transfer_deadline_ = MonotonicTime::min();

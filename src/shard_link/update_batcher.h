@@ -15,8 +15,6 @@ class UpdateBatcher {
 
   // Returns false if updates have been rare, so that this one should be sent at once.
   bool try_defer_update();
-  // Whether `send_batch` will be called before the next round.
-  bool is_batch_pending() const { return timer_.is_running(); }
 
  private:
   void finish_batch();
