@@ -52,9 +52,9 @@ build/kubernetes/bin/kube-apiserver:
 
 VESSEL_COUNT ?= 200000
 bench-requests: build
-	cmake --build build/release -j $(JOBS) --target subspace-requests
-	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/time_requests.py \
-	  --vessel-count $(VESSEL_COUNT)
+	cmake --build build/release -j $(JOBS) --target subspace-requests cpp_driver
+	PYTHONPATH=clients/python:tests/conformance:tests/python /usr/bin/python3 \
+	  tools/requests/time_requests.py --vessel-count $(VESSEL_COUNT)
 
 bench-landings: build
 	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/landing_cost.py

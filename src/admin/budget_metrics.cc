@@ -39,9 +39,9 @@ void add_budget_metrics(MetricSet& metrics, Node& node) {
   const DataServices* data = node.find_data_services();
   if (data == nullptr || data->replicas == nullptr) return;
   const NodeOptions& options = node.get_context().options;
-  add_memory_budget(
-      metrics, {"log", data->replicas->get_log_memory_bytes(), data->replicas->get_max_log_memory_bytes(),
-                data->replicas->get_counters().log_budget_waits});
+  add_memory_budget(metrics, {"log", data->replicas->get_log_memory_bytes(),
+                              data->replicas->get_max_log_memory_bytes(),
+                              data->replicas->get_counters().log_budget_waits});
   add_memory_budget(metrics, {"proposals", data->shard_server.get_queued_proposal_bytes(),
                               options.shard_server.max_proposal_queue_bytes});
 }
