@@ -48,7 +48,8 @@ class Timings:
         print("\n| median / longest, ms |", " | ".join(columns), "|")
         print("|---" * (1 + len(columns)) + "|")
         for kind, row in self.times_ms.items():
-            cells = (f"{statistics.median(row[name]):.1f} / {max(row[name]):.0f}" for name in columns)
+            cells = (f"{statistics.median(row[name]):.1f} / {max(row[name]):.0f}"
+                     for name in columns)
             print(f"| `{kind}` |", " | ".join(cells), "|", flush=True)
 
 
