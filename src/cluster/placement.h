@@ -11,7 +11,7 @@
 namespace subspace {
 
 inline constexpr size_t kReplicationFactor = 3;
-inline constexpr size_t kMaxDataNodes = 48;
+inline constexpr size_t kMaxDataNodes = 192;
 
 // Returns `topology` with placements for `shard_count` shards and the metadata group. Each has
 // min(kReplicationFactor, data node count) replicas, on distinct machines where there are enough.

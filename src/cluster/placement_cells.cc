@@ -27,11 +27,12 @@ class CellBuilder {
     size_t cell_count = nodes_.size() / kReplicationFactor;
     while (!can_form_triples(cell_count)) --cell_count;
     std::vector<Cell> cells;
-    for (const Triple& triple : list_triples_by_affinity()) {
-      if (cells.size() == cell_count) break;
-      if (!try_assign_triple(triple, cell_count - cells.size() - 1)) continue;
-      cells.push_back({&nodes_[triple[0]], &nodes_[triple[1]], &nodes_[triple[2]]});
-    }
+    const auto try_add_cell = [&](const Triple& triple) {
+      if (cells.size() < cell_count && try_assign_triple(triple, cell_count - cells.size() - 1))
+        cells.push_back({&nodes_[triple[0]], &nodes_[triple[1]], &nodes_[triple[2]]});
+    };
+    std::ranges::for_each(list_triples_by_affinity(), try_add_cell);
+    visit_unassigned_triples(try_add_cell);
     for (size_t index = 0; index < nodes_.size(); ++index) {
       if (!is_assigned_[index]) choose_cell(cells, index).push_back(&nodes_[index]);
     }
@@ -52,20 +53,30 @@ class CellBuilder {
     }
   }
 
-  std::vector<Triple> list_triples_by_affinity() const {
-    std::vector<Triple> triples;
+  // `visit` may assign nodes.
+  void visit_unassigned_triples(const auto& visit) const {
     for (size_t first = 0; first < nodes_.size(); ++first) {
       for (size_t second = first + 1; second < nodes_.size(); ++second) {
-        for (size_t third = second + 1; third < nodes_.size(); ++third) {
-          triples.push_back({first, second, third});
+        for (size_t third = second + 1;
+             third < nodes_.size() && !is_assigned_[first] && !is_assigned_[second]; ++third) {
+          visit(Triple{first, second, third});
         }
       }
     }
-    std::ranges::stable_sort(triples, std::greater(), [&](const Triple& triple) {
+  }
+
+  // Only those in which two nodes share a group, which are a small part in a large cluster.
+  std::vector<Triple> list_triples_by_affinity() const {
+    const auto compute_affinity = [&](const Triple& triple) {
       const auto [first, second, third] = triple;
       return shared_group_counts_[first][second] + shared_group_counts_[first][third] +
              shared_group_counts_[second][third];
+    };
+    std::vector<Triple> triples;
+    visit_unassigned_triples([&](const Triple& triple) {
+      if (compute_affinity(triple) > 0) triples.push_back(triple);
     });
+    std::ranges::stable_sort(triples, std::greater(), compute_affinity);
     return triples;
   }
 

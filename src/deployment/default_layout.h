@@ -12,14 +12,17 @@ namespace subspace {
 constexpr size_t choose_data_node_count(size_t node_count) {
   // Three data nodes would take too large a part of a smaller cluster.
   if (node_count < 8) return node_count;
-  return std::clamp((node_count + 3) / 4, kReplicationFactor, kMaxDataNodes);
+  // Every cell answers every scene, so more of them need the operator's decision.
+  constexpr size_t kMaxDefaultCount = 48;
+  return std::clamp((node_count + 3) / 4, kReplicationFactor, kMaxDefaultCount);
 }
 
-// Each shard costs an entry in every round, but their number is fixed for good. This one lets the
-// data nodes grow at least fourfold, up to kMaxDataNodes.
+// Each shard costs an entry in every round, but their number is fixed for good. This one lets a
+// small cluster's data nodes grow at least fourfold, and gives each of a large one a leadership.
 constexpr uint32_t choose_shard_count(size_t data_node_count) {
   if (data_node_count <= 6) return 24;
-  return data_node_count <= 12 ? 48 : 96;
+  if (data_node_count <= 12) return 48;
+  return data_node_count <= 96 ? 96 : kMaxDataNodes;
 }
 
 }  // namespace subspace

@@ -11,7 +11,7 @@
 namespace subspace {
 namespace {
 
-constexpr int kShardCount = 96;
+constexpr int kShardCount = kMaxDataNodes;
 
 internal::Topology make_machines(const std::vector<int>& node_counts) {
   internal::Topology topology;
@@ -65,6 +65,26 @@ bool has_cover(const Copysets& copysets, size_t node_count) {
   });
 }
 
+// The search is exponential, so it runs on each connected part of `copysets` by itself.
+size_t find_min_cover_size(Copysets copysets) {
+  size_t total_size = 0;
+  while (!copysets.empty()) {
+    Copysets part;
+    for (std::set<uint32_t> nodes = *copysets.begin();;) {
+      const auto found = std::ranges::find_if(copysets, [&](const auto& copyset) {
+        return std::ranges::find_first_of(copyset, nodes) != copyset.end();
+      });
+      if (found == copysets.end()) break;
+      nodes.insert(found->begin(), found->end());
+      part.insert(copysets.extract(found));
+    }
+    size_t size = 1;
+    while (!has_cover(part, size)) ++size;
+    total_size += size;
+  }
+  return total_size;
+}
+
 TEST(PlacementTest, EqualMachinesGetEvenLoadAndASmallCover) {
   for (int machine_count = 3; machine_count <= 50; ++machine_count) {
     for (int node_count = 1; node_count <= 8; ++node_count) {
@@ -79,7 +99,8 @@ TEST(PlacementTest, EqualMachinesGetEvenLoadAndASmallCover) {
       EXPECT_LE(get_spread(count_replicas(topology, 1)), 1);
       // A cell of five needs five machines; with four there are two cells of four instead.
       const int extra_count = machine_count == 4 && data_node_count % 3 == 2 ? 1 : 0;
-      EXPECT_TRUE(has_cover(list_copysets(topology), (data_node_count + 2) / 3 + extra_count));
+      EXPECT_LE(find_min_cover_size(list_copysets(topology)),
+                (data_node_count + 2) / 3 + extra_count);
     }
   }
 }

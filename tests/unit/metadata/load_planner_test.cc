@@ -62,7 +62,7 @@ struct LoadModel {
 TEST(LoadPlanner, MovesNothingUnderEvenLoadWithSamplingNoise) {
   std::mt19937_64 random(1);
   std::poisson_distribution player_counts(625);
-  for (uint32_t node_count = 1; node_count <= kMaxDataNodes; ++node_count) {
+  for (uint32_t node_count = 1; node_count <= kShardCount / 2; ++node_count) {
     LoadModel model(node_count);
     for (ShardCost& cost : model.costs) cost.leader *= player_counts(random) / 625.0;
     EXPECT_EQ(model.run_until_stable(), 0) << node_count << " nodes";
