@@ -1,6 +1,7 @@
 #include "scene/served_feed.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "common/log.h"
 #include "common/path_counter.h"
@@ -18,7 +19,7 @@ ServedFeed::ServedFeed(FeedServerContext& context, Endpoint gateway, uint64_t fe
                        std::vector<ShardId> shards, ClusterTime resume_time)
     : context_(context),
       shards_(shards),
-      barrier_(std::in_place),
+      barriers_(1),
       resume_time_(resume_time),
       output_(context, gateway, feed_id, [this] { flush_output(); }),
       members_(context, shards_, output_),
@@ -47,7 +48,7 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
   }
   for (const uint64_t id : request.closed_subscription_ids()) subscriptions_.close_subscription(id);
   for (const internal::Fetch& fetch : request.fetches()) loader_.add_fetch(fetch);
-  if (request.has_barrier()) barrier_ = request.barrier();
+  if (request.has_barrier()) barriers_.push_back(request.barrier());
   if (request.ends_reopening() && state_ == State::kReopening) state_ = State::kCatchingUp;
   // The running barrier may wait for a shard that was closed because its replica has stalled.
   if (request.has_barrier() || request.ends_reopening() || !request.closed_shards().empty())
@@ -92,24 +93,30 @@ void ServedFeed::start_serving() {
 }
 
 void ServedFeed::start_read_barrier() {
-  if (shards_.empty() || !barrier_ || state_ == State::kReopening) return;
-  auto on_done = [this, id = barrier_->barrier_id()](bool has_passed) {
-    if (!barrier_ || barrier_->barrier_id() != id) return;
+  if (shards_.empty() || barriers_.empty() || state_ == State::kReopening) return;
+  auto on_done = [this, id = barriers_.back().barrier_id()](bool has_passed) {
+    if (barriers_.empty() || barriers_.front().barrier_id() > id) return;
     if (!has_passed) return barrier_timer_.start(kBarrierRetryDelay);
-    on_read_barrier_passed(*std::exchange(barrier_, std::nullopt));
+    on_read_barrier_passed(id);
   };
   context_.replicas.pass_read_barrier(shards_, scope_.guard(on_done));
 }
 
-void ServedFeed::on_read_barrier_passed(const internal::FeedBarrier& barrier) {
+void ServedFeed::on_read_barrier_passed(uint64_t barrier_id) {
   if (std::exchange(state_, State::kServing) != State::kServing) start_serving();
   ++context_.statistics.barrier_count;
   report_log_times();
-  output_.get_update().set_passed_barrier_id(barrier.barrier_id());
-  for (const uint64_t id : barrier.subscription_ids())
-    loader_.confirm_subscription(id, barrier.barrier_id());
+  output_.get_update().set_passed_barrier_id(barrier_id);
+  bool has_confirmations = false;
+  while (!barriers_.empty() && barriers_.front().barrier_id() <= barrier_id) {
+    const internal::FeedBarrier barrier = std::move(barriers_.front());
+    barriers_.erase(barriers_.begin());
+    has_confirmations |= !barrier.subscription_ids().empty();
+    for (const uint64_t id : barrier.subscription_ids())
+      loader_.confirm_subscription(id, barrier_id);
+  }
   // The first confirmation flushes this too.
-  barrier.subscription_ids().empty() ? output_.request_flush() : output_.request_batched_flush();
+  has_confirmations ? output_.request_batched_flush() : output_.request_flush();
 }
 
 void ServedFeed::abandon_all_shards(const Status& reason) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "scene/loading/feed_loader.h"
@@ -34,7 +33,8 @@ class ServedFeed {
 
   void start_serving();
   void start_read_barrier();
-  void on_read_barrier_passed(const internal::FeedBarrier& barrier);
+  // It passes the earlier barriers too.
+  void on_read_barrier_passed(uint64_t barrier_id);
   void abandon_all_shards(const Status& reason);
   void report_progress();
   // The replicas have applied every write with a lower log time.
@@ -49,8 +49,8 @@ class ServedFeed {
   // Sorted. Each has a local replica.
   std::vector<ShardId> shards_;
   State state_ = State::kReopening;
-  // The newest barrier that has not passed. The one that opens the feed has no id.
-  std::optional<internal::FeedBarrier> barrier_;
+  // Those that have not passed, the oldest first. The one that opens the feed has no id.
+  std::vector<internal::FeedBarrier> barriers_;
   ClusterTime resume_time_;
   ClusterTime awaited_pair_time_;
   ClusterTime sent_resolved_time_;

@@ -23,6 +23,8 @@ class FakePeerHub {
   explicit FakePeerHub(Scheduler& scheduler, DurationRange latency = {50us, 250us})
       : scheduler_(scheduler), latency_(latency), events_(scheduler) {}
 
+  void set_latency(DurationRange latency) { latency_ = latency; }
+
   // Taking a link down drops the messages in flight.
   void set_link_up(NodeId node, NodeId peer, bool is_up);
   // Applies to the links between `node` and every node that exists now.

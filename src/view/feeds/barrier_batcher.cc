@@ -5,6 +5,12 @@
 #include "feed/lag_bounds.h"
 
 namespace subspace {
+namespace {
+
+// With one, a landing would wait for the slowest feed once more, to pass the previous barrier.
+constexpr uint64_t kMaxBarriersInFlight = 8;
+
+}  // namespace
 
 BarrierBatcher::BarrierBatcher(EventLoop& loop, FeedSet& feeds, Subscriptions& subscriptions)
     : loop_(loop),
@@ -91,16 +97,18 @@ BarrierBatcher::AwaitedFeeds::iterator BarrierBatcher::finish_if_confirmed(
   return awaited_feeds_.erase(entry);
 }
 
+bool BarrierBatcher::can_send_barrier() const {
+  return last_barrier_id_ < feeds_.get_passed_barrier_id() + kMaxBarriersInFlight;
+}
+
 void BarrierBatcher::schedule_barrier() {
-  if (next_subscription_ids_.empty() || send_timer_.is_running() ||
-      feeds_.get_passed_barrier_id() < last_barrier_id_)
-    return;
+  if (next_subscription_ids_.empty() || send_timer_.is_running() || !can_send_barrier()) return;
   send_timer_.start(std::max(earliest_send_time_ - loop_.get_time(), Duration(0)));
 }
 
 void BarrierBatcher::send_barrier() {
-  // A feed has opened meanwhile. It holds one barrier, and passing that schedules this one again.
-  if (feeds_.get_passed_barrier_id() < last_barrier_id_) return;
+  // A feed has opened meanwhile. Its first barrier schedules this one again when it passes.
+  if (!can_send_barrier()) return;
   ++last_barrier_id_;
   earliest_send_time_ = loop_.get_time() + lag::kMinBarrierInterval;
   // No feed confirms a subscription that has closed.

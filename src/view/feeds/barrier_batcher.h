@@ -7,7 +7,7 @@
 
 namespace subspace {
 
-// Sends one barrier at a time down all feeds, on behalf of every landing that waits. Each
+// Sends barriers down all feeds, each on behalf of every landing that waits. Each
 // subscription is confirmed by itself, so a large scene delays no other landing.
 class BarrierBatcher {
  public:
@@ -33,6 +33,7 @@ class BarrierBatcher {
   void request_confirmation(AwaitedFeeds::value_type& entry, Feed& feed);
   // Erases `entry` if it is confirmed or its subscription has closed. Returns the next one.
   AwaitedFeeds::iterator finish_if_confirmed(AwaitedFeeds::iterator entry);
+  bool can_send_barrier() const;
   void schedule_barrier();
   void send_barrier();
 

@@ -120,6 +120,18 @@ TEST_F(SharingTest, LandingFinishesAfterAnotherViewerClosesTheWatchThatItAwaits)
   EXPECT_TRUE(second.view.contains(target));
 }
 
+TEST_F(SharingTest, LandingDoesNotWaitForTheBarrierOfAnEarlierOne) {
+  const VesselId remote_focus = launch_nearby({0, 200e3, 0});
+  get_peer_hub().set_latency({100ms, 100ms});
+  simulation.run_for(1s);
+  TestPlayer first(*this, get_time(), make_focus(focus));
+  simulation.run_for(30ms);
+  TestPlayer second(*this, get_time(), make_focus(remote_focus));
+  ASSERT_TRUE(first.wait_for_landing(1s));
+  // A round trip takes 200 ms.
+  EXPECT_TRUE(second.wait_for_landing(100ms));
+}
+
 TEST_F(SharingTest, NearUpdateDoesNotWaitForTheCorrectionsBeforeIt) {
   const VesselId vessel = launch_nearby({0, 1e3, 0});
   simulation.run_for(100ms);
