@@ -88,6 +88,15 @@ def test_records_are_complete_only_together(run_directory: Path) -> None:
 
     assert check_records("record1", "record2") == 0
     assert check_records("record1") == 1
+    assert check_records("--sample", "record1") == 0
+
+
+def test_merged_report_sums_the_checks_of_the_parts(run_directory: Path) -> None:
+    assert merge_reports(run_directory, "0.json", "1.json", "2.json").returncode == 0
+    merged = read_report(run_directory, "all")
+    assert merged["violation_count"] == 0 and merged["checked"]["players"] == 180
+    counts = [read_report(run_directory, number)["checked"]["views"] for number in (1, 2)]
+    assert min(counts) > 0 and merged["checked"]["views"] == sum(counts)
 
 
 @pytest.mark.parametrize("arguments, error", [

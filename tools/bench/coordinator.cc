@@ -115,7 +115,7 @@ class Coordinator {
     end_stage("drain");
     SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(own_cpus));
     if (options_.part) SUBSPACE_RETURN_IF_ERROR(summarize_part(external_nodes));
-    if (!record_.directory.empty()) SUBSPACE_RETURN_IF_ERROR(check_run(access));
+    SUBSPACE_RETURN_IF_ERROR(record_.directory.empty() ? skip_check() : check_run(access));
     return make_report(plan_.scenario, plan_.seed, shared_, result_);
   }
 
@@ -147,7 +147,14 @@ class Coordinator {
     return absl::OkStatus();
   }
 
-  Status check_run(const ClusterAccess& access) {
+  // The parts that record wait for all others to reach both stages.
+  Status skip_check() const {
+    SUBSPACE_RETURN_IF_ERROR(parts_->announce_stage("stopped"));
+    return parts_->announce_stage("read");
+  }
+
+  Status check_run(ClusterAccess access) {
+    if (!options_.read_back_addresses.empty()) access.addresses = options_.read_back_addresses;
     const fs::path directory = record_.directory;
     SUBSPACE_RETURN_IF_ERROR(parts_->wait_for_all("stopped"));
     fmt::print("Reading everything back\n");
@@ -158,13 +165,14 @@ class Coordinator {
         })));
     cluster_.reset();
     end_stage("read_back");
-    // A part's record lacks the writes of the others.
-    if (plan_.part.count > 1) return absl::OkStatus();
+    const checker::CheckOptions check_options{
+        .is_record_complete = options_.addresses.empty() && !options_.is_aged,
+        .has_unrecorded_players = plan_.part.count > 1,
+        .scanned_player_ids = list_touring_players(plan_)};
     fmt::print("Checking the record, {} MiB\n", measure_disk_bytes(directory) >> 20);
-    SUBSPACE_ASSIGN_OR_RETURN(result_.check, run_interruptibly(std::bind_front(
-                                                 check_recording, std::vector{directory.string()},
-                                                 options_.addresses.empty() && !options_.is_aged,
-                                                 list_touring_players(plan_))));
+    SUBSPACE_ASSIGN_OR_RETURN(
+        result_.check, run_interruptibly(std::bind_front(
+                           check_recording, std::vector{directory.string()}, check_options)));
     end_stage("check");
     fmt::print("Checked it in {:.1f} s\n", result_.stage_durations_s.back().second);
     return absl::OkStatus();
@@ -321,6 +329,11 @@ class Coordinator {
   Status measure_scenario(const ImportedIds& ids) {
     SUBSPACE_ASSIGN_OR_RETURN(const MonotonicTime start_time, choose_start_time());
     shared_.get_control().start_time = start_time;
+    if (options_.part) {
+      const Duration unix_time =
+          std::chrono::system_clock::now().time_since_epoch() + (start_time - get_time());
+      fmt::print("The measurement starts at Unix time {:.3f}\n", unix_time / kSecond);
+    }
     std::optional<FaultInjector> injector;
     if (cluster_)
       injector.emplace(plan_, ids.stations[plan_.get_hot_site_index()], *cluster_, shared_);

@@ -146,6 +146,8 @@ void add_part_options(CLI::App& command, RunOptions& options) {
   };
   add_list_option("--local-gateways", options.local_addresses,
                   "Client addresses to which the bots keep, whatever the cluster prefers");
+  add_list_option("--read-back-gateways", options.read_back_addresses,
+                  "Client addresses over which the read-back is spread; by default --connect");
   add_list_option("--data-node-pids", options.data_node_pids,
                   "Data nodes on this machine to measure");
   add_list_option("--gateway-node-pids", options.gateway_node_pids,

@@ -137,6 +137,12 @@ StatusOr<std::vector<PartGroup::Values>> PartGroup::exchange_values(std::string_
   return absl::CancelledError("interrupted");
 }
 
+Status PartGroup::announce_stage(std::string_view stage) const {
+  if (!part_ || part_->is_observer()) return absl::OkStatus();
+  SUBSPACE_ASSIGN_OR_RETURN(const auto channel, ChannelClient::open(access_, run_id_, stage));
+  return send_values(*channel, part_->number, {});
+}
+
 Status PartGroup::join_run(const Plan& plan) const {
   const Values summary{
       plan.part.count,        static_cast<int64_t>(plan.seed),     std::ssize(plan.bots),

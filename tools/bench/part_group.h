@@ -34,6 +34,8 @@ class PartGroup {
   // Publishes `values`, and waits for those of all parts. The result is by part number minus 1.
   StatusOr<std::vector<Values>> exchange_values(std::string_view stage, const Values& values) const;
   Status wait_for_all(std::string_view stage) const { return exchange_values(stage, {}).status(); }
+  // This part's half of wait_for_all(), without the wait.
+  Status announce_stage(std::string_view stage) const;
 
   // Waits for all parts, and fails unless they run the same plan.
   Status join_run(const Plan& plan) const;

@@ -6,6 +6,13 @@
 #include "bench/recording.h"
 #include "config/text_file.h"
 
+namespace subspace::checker {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckResult, violation_count, violations, counts)
+
+}  // namespace subspace::checker
+
 namespace subspace::bench {
 namespace {
 
@@ -21,9 +28,11 @@ struct PartData {
   std::vector<Statistics> statistics;
   std::vector<FaultObservation> faults;
   std::vector<Sample> samples;
+  // Of this part's record alone. It has no counts if the part was not checked.
+  checker::CheckResult check;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartData, scenario, seed, summary, vessel_count, population_s,
-                                   worker_count, statistics, faults, samples)
+                                   worker_count, statistics, faults, samples, check)
 
 PartSummary complete_summary(const RunResult& result, const Json& report) {
   PartSummary summary = result.parts.front();
@@ -45,6 +54,7 @@ PartData collect_data(const Scenario& scenario, const SharedState& shared, const
                 result.population_s,
                 static_cast<uint32_t>(shared.get_worker_count())};
   data.samples = result.samples;
+  data.check = result.check.value_or(checker::CheckResult());
   const size_t cohort_count = scenario.cohorts.size();
   data.statistics.resize(shared.get_segments().size() * cohort_count);
   data.faults.resize(scenario.faults.size());
@@ -112,6 +122,16 @@ void add_usage(const ProcessUsage& usage, uint32_t previous_count, ProcessUsage&
     total.threads[{key.node + previous_count, key.is_gateway_only, key.name}] = times;
 }
 
+void add_check(const PartData& part, std::optional<checker::CheckResult>& total) {
+  if (part.check.counts.empty()) return;
+  if (!total) total.emplace();
+  total->violation_count += part.check.violation_count;
+  std::ranges::copy(part.check.violations, std::back_inserter(total->violations));
+  for (const auto& [name, count] : part.check.counts) total->counts[name] += count;
+  total->counts["sampling_seed"] = checker::CheckOptions().sampling_seed;
+  total->counts["players"] += part.summary.player_count;
+}
+
 RunResult merge_results(const std::vector<PartData>& parts) {
   RunResult result{.samples = std::vector<Sample>(parts.front().samples.size())};
   uint32_t node_count = 0;
@@ -130,6 +150,7 @@ RunResult merge_results(const std::vector<PartData>& parts) {
       add_usage(sample.bots, worker_count, total.bots);
     }
     for (uint32_t& node : result.parts.emplace_back(part.summary).nodes) node += node_count;
+    add_check(part, result.check);
     node_count += part.summary.nodes.size();
     worker_count += part.worker_count;
     result.player_count += part.summary.player_count;
@@ -175,7 +196,10 @@ StatusOr<Report> merge_reports(const std::vector<std::string>& report_files,
   }
   RunResult result = merge_results(parts);
   if (!record_directories.empty()) {
-    SUBSPACE_ASSIGN_OR_RETURN(result.check, check_recording(record_directories, false, {}));
+    const checker::CheckOptions options{
+        .is_record_complete = false,
+        .has_unrecorded_players = record_directories.size() < parts.front().summary.part_count};
+    SUBSPACE_ASSIGN_OR_RETURN(result.check, check_recording(record_directories, options));
   }
   Report report = make_report(scenario, parts.front().seed, shared, result);
   for (const PartSummary& part : result.parts) {

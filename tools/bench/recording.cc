@@ -7,6 +7,8 @@
 namespace subspace::bench {
 namespace {
 
+constexpr size_t kPartReaderCount = 24;
+
 checker::RecorderClock make_recorder_clock(const PartClock& clock) {
   return {[offset = clock.offset] { return std::chrono::steady_clock::now() + offset; },
           clock.uncertainty};
@@ -36,9 +38,12 @@ Status read_back_universe(const RecordOptions& record, const ClusterAccess& acce
   const auto make_player_options = [&](PlayerId player) {
     return access.make_client_options({player});
   };
-  // The nodes may need the other half of the cores.
-  return checker::read_back(record.directory, make_connection, make_player_options,
-                            std::max(std::thread::hardware_concurrency() / 2, 1U),
+  // The nodes may need the other half of the cores. Between machines, each client's few running
+  // reads mostly wait for the network.
+  const size_t cpu_count = std::thread::hardware_concurrency();
+  const size_t client_count =
+      record.part.count > 1 ? kPartReaderCount : std::max<size_t>(cpu_count / 2, 1);
+  return checker::read_back(record.directory, make_connection, make_player_options, client_count,
                             {.part_index = record.part.number - 1,
                              .part_count = record.part.count,
                              .clock = make_recorder_clock(record.clock),
@@ -46,13 +51,10 @@ Status read_back_universe(const RecordOptions& record, const ClusterAccess& acce
 }
 
 StatusOr<checker::CheckResult> check_recording(const std::vector<std::string>& directories,
-                                               bool is_record_complete,
-                                               std::vector<uint64_t> scanned_player_ids) {
+                                               checker::CheckOptions options) {
   SUBSPACE_ASSIGN_OR_RETURN(const checker::Record record, checker::open_records(directories));
-  return checker::check_record(record,
-                               {.is_record_complete = is_record_complete,
-                                .thread_count = std::max(std::thread::hardware_concurrency(), 1U),
-                                .scanned_player_ids = std::move(scanned_player_ids)});
+  options.thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+  return checker::check_record(record, options);
 }
 
 }  // namespace subspace::bench

@@ -29,9 +29,8 @@ class Recording {
 
 Status read_back_universe(const RecordOptions& record, const ClusterAccess& access,
                           std::function<Status()> wait_for_other_parts);
-// `is_record_complete` is false if the universe may have had contents before the record began.
+// Uses all CPUs, whatever `options.thread_count` is.
 StatusOr<checker::CheckResult> check_recording(const std::vector<std::string>& directories,
-                                               bool is_record_complete,
-                                               std::vector<uint64_t> scanned_player_ids);
+                                               checker::CheckOptions options);
 
 }  // namespace subspace::bench

@@ -41,7 +41,7 @@ Status prepare_directories(const std::string& temporary_directory, RunOptions& o
       options.is_aged ? ClusterDirectory::open(options.data_directory).status()
                       : create_empty_directory("--data-directory", options.data_directory));
   const RunPart part = options.part.value_or(RunPart());
-  // Nothing could check the temporary record of one part.
+  // Reading everything back takes long in a large run, so only the parts that are told to do it.
   if (part.count > 1 && options.record_directory.empty()) options.skips_check = true;
   if (part.is_observer()) {
     options.record_directory.clear();

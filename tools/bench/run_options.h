@@ -45,6 +45,7 @@ struct RunOptions {
   uint64_t first_player_id = 1;
   std::optional<RunPart> part;
   std::vector<std::string> local_addresses;
+  std::vector<std::string> read_back_addresses;
   std::vector<int> data_node_pids;
   std::vector<int> gateway_node_pids;
   // Seconds since the Unix epoch.

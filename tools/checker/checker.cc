@@ -24,7 +24,8 @@ void check_final_status(const Run& run, Findings& findings) {
   const uint64_t live_count = std::ranges::count_if(run.vessels, [](const Vessel& vessel) {
     return vessel.has_head && !vessel.versions.back().is_removal();
   });
-  if (live_count != status.vessel_count()) {
+  if (run.options.has_unrecorded_players ? live_count > status.vessel_count()
+                                         : live_count != status.vessel_count()) {
     findings.report(kDurable, "the universe counts {} vessels, but {} read back",
                     status.vessel_count(), live_count);
   }

@@ -35,6 +35,9 @@ struct CheckOptions {
 
   // False if the universe has vessels or chat messages from before the record.
   bool is_record_complete = true;
+  // Other clients ran at the same time without a record. Their events need no request, but are
+  // checked like all others. It requires `is_record_complete` to be false.
+  bool has_unrecorded_players = false;
   // Every write and chat message must have been acknowledged or refused.
   bool expects_all_outcomes = false;
   // Every login has ended before the read-back, so no vessel may have a pilot.

@@ -41,6 +41,13 @@ void add_options(CLI::App& app, CheckOptions& options) {
   app.add_flag_callback(
       "--partial-record", [&] { options.is_record_complete = false; },
       "The universe has vessels or messages from before the record");
+  app.add_flag_callback(
+      "--sample",
+      [&] {
+        options.is_record_complete = false;
+        options.has_unrecorded_players = true;
+      },
+      "The records are those of only some parts of a run");
 }
 
 int run_program(int argument_count, char** arguments) {

@@ -277,11 +277,18 @@ class WriteMatcher {
     });
   }
 
+  bool is_by_unrecorded_player(const Version& version) const {
+    return run_.options.has_unrecorded_players && version.is_event() &&
+           version.message->actor_id() != 0 && !run_.players.contains(version.message->actor_id());
+  }
+
   void report_unexplained(const Vessel& vessel, const Version& version, const Outcome* similar) {
     if (similar != nullptr && !similar->is_refused) {
       findings_.report(kOnce, "{} is a second effect of {}", describe(version), describe(*similar));
     } else if (similar != nullptr) {
       findings_.report(kDurable, "{} is the effect of {}", describe(version), describe(*similar));
+    } else if (is_by_unrecorded_player(version)) {
+      findings_.add_count("unrecorded_events");
     } else if (run_.options.is_record_complete || vessel.creation != nullptr) {
       findings_.report(kDurable, "{} matches no write that was sent and not refused",
                        describe(version));

@@ -30,6 +30,22 @@ TEST_P(CheckerTest, RefusedUpdateHasNoEffect) {
   expect_violations({"durable"}, {get_launch(), {7, 2, 1500, 5}});
 }
 
+TEST_P(CheckerTest, OnlyAnEventOfAnUnrecordedPlayerNeedsNoRequestInASample) {
+  options.is_record_complete = false;
+  options.has_unrecorded_players = true;
+  const std::string event = fmt::format(
+      "write_kind: WRITE_KIND_SET_OFFERS state_age_ms: 500 actor_id: {}", is_faulty() ? 1 : 2);
+  expect_violations({"durable"}, {get_launch(), {7, 2, 1500, 0, event}});
+}
+
+TEST_P(CheckerTest, SampleStillRequiresItsAcknowledgedUpdates) {
+  options.is_record_complete = false;
+  options.has_unrecorded_players = true;
+  const TestVersion update = update_vessel(2, 1500, 5);
+  if (!is_faulty()) read_back(update.to_text());
+  expect_violations({"durable"}, {get_launch()});
+}
+
 TEST_P(CheckerTest, UnknownUpdateMayBeLostUnlessSeen) {
   send(1, make_update(7, 1500, 5));
   if (is_faulty()) receive(1, TestVersion{7, 2, 1500, 5}.to_text("tracked_versions"));
