@@ -11,6 +11,10 @@
 5. The scene loops of two cells saturated again. Do 16 cells, and the sorted table of scenes, hold 600,000? That is 48 data machines and 40 gateway machines. The same build then runs
    at 60,000 for the CPU ratio, with 24 and with 96 shards, which is the cost of a large default shard count.
 6. What does that build take at 240,000 players, on the cluster of the first question?
+7. Do 24 shards in 12 cells, with two scene loops per node and [feed shedding](../decisions/feed-shedding.md), hold 600,000 players, the storm and the power loss, and does a sample pass the checker? That halves the feeds and
+   the leaders of run 7, and is the shard count of every small universe. What do the per-pair costs take in its profile? The smallest cluster is 36 data machines and, at 12,000 bots each, 50 gateway machines; its base is 3 and 5.
+8. The same for the final build, with 240,000 between them. Then: what fails first at 1,000,000?
+9. On the base's machines: does load leave one with a slow disk, or a slow link, within 10 s? With three zones 2 ms apart, how long do writes and views wait when one goes silent?
 
 ## Setup
 

@@ -45,8 +45,9 @@ enum class Service : uint8_t {
   kGatewayLoad = 11,
   kProcesses = 12,
   kLatency = 13,
+  kFeedLoad = 14,
 };
-inline constexpr size_t kServiceCount = 14;
+inline constexpr size_t kServiceCount = 15;
 
 inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
 inline constexpr size_t kMaxCongestionBytes = size_t{2} << 20;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/feed_shedding.h"
 #include "cluster/topology_format.h"
+#include "common/check.h"
 #include "subspace/internal/peer.pb.h"
 
 namespace subspace {
@@ -109,12 +111,34 @@ void PeerRouter::set_slow_resource(NodeId node, SlowResource resource) {
   slow_resources_.erase(node);
   if (resource != SlowResource::kNone) slow_resources_[node] = resource;
   if (is_slow(node) == was_slow) return;
+  note_change_of_served_shards(node);
+  on_stop_changed_();
+}
+
+void PeerRouter::announce_shed_level(uint8_t level) {
+  SUBSPACE_CHECK(level <= kMaxShedLevel);
+  set_shed_level(peers_.get_local_node(), level);
+  broadcast_claims();
+}
+
+uint8_t PeerRouter::get_shed_level(NodeId node) const {
+  const auto entry = shed_levels_.find(node);
+  return entry == shed_levels_.end() ? 0 : entry->second;
+}
+
+void PeerRouter::set_shed_level(NodeId node, uint8_t level) {
+  if (get_shed_level(node) == level) return;
+  shed_levels_.erase(node);
+  if (level != 0) shed_levels_[node] = level;
+  note_change_of_served_shards(node);
+}
+
+void PeerRouter::note_change_of_served_shards(NodeId node) {
   for (size_t index = 0; index < routes_.size(); ++index) {
     if (std::ranges::binary_search(routes_[index].serving_nodes, node))
       changed_shards_.emplace(index);
   }
   schedule_flush();
-  on_stop_changed_();
 }
 
 void PeerRouter::announce_store_access(StoreAccess access) {
@@ -144,6 +168,7 @@ bool PeerRouter::on_message(Endpoint sender, std::string_view message) {
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   if (announcement.store_access() > static_cast<uint32_t>(StoreAccess::kLost)) return false;
   if (announcement.slow_resource() > static_cast<uint32_t>(SlowResource::kCpu)) return false;
+  if (announcement.shed_level() > kMaxShedLevel) return false;
   store_access_by_node_[sender.node] = static_cast<StoreAccess>(announcement.store_access());
   for (const internal::ReplicaClaim& claim : announcement.claims()) {
     if (!std::in_range<uint16_t>(claim.shard())) return false;
@@ -152,6 +177,7 @@ bool PeerRouter::on_message(Endpoint sender, std::string_view message) {
   }
   set_stopping(sender.node, announcement.is_stopping());
   set_slow_resource(sender.node, static_cast<SlowResource>(announcement.slow_resource()));
+  set_shed_level(sender.node, announcement.shed_level());
   return true;
 }
 
@@ -172,6 +198,7 @@ void PeerRouter::on_link_down(NodeId peer) {
   connected_peers_.erase(peer);
   store_access_by_node_.erase(peer);
   set_slow_resource(peer, SlowResource::kNone);
+  set_shed_level(peer, 0);
   // Two gateway-only nodes link only by exception, so no later link would end the stop.
   if (gateway_only_nodes_.contains(peer) && gateway_only_nodes_.contains(peers_.get_local_node()))
     set_stopping(peer, false);
@@ -225,6 +252,7 @@ std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) co
   announcement.set_is_stopping(is_stopping(peers_.get_local_node()));
   announcement.set_store_access(static_cast<uint32_t>(get_store_access(peers_.get_local_node())));
   announcement.set_slow_resource(static_cast<uint32_t>(get_slow_resource(peers_.get_local_node())));
+  announcement.set_shed_level(get_shed_level(peers_.get_local_node()));
   for (const auto& [shard, claim] : claims) {
     internal::ReplicaClaim& encoded = *announcement.add_claims();
     encoded.set_shard(shard.value);

@@ -61,6 +61,10 @@ class PeerRouter final : public Router, private PeerHandler {
   // kNone if the link to `node` is down.
   SlowResource get_slow_resource(NodeId node) const;
 
+  // Tells all peers. `level` is at most kMaxShedLevel.
+  void announce_shed_level(uint8_t level);
+  uint8_t get_shed_level(NodeId node) const override;
+
   std::optional<NodeId> find_leader(ShardId shard) const override;
   // In ascending order.
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
@@ -103,6 +107,8 @@ class PeerRouter final : public Router, private PeerHandler {
   void flush_changes();
   void set_stopping(NodeId node, bool is_stopping);
   void set_slow_resource(NodeId node, SlowResource resource);
+  void set_shed_level(NodeId node, uint8_t level);
+  void note_change_of_served_shards(NodeId node);
   void broadcast_claims();
   std::string encode_claims(const std::map<ShardId, Claim>& claims) const;
 
@@ -117,6 +123,8 @@ class PeerRouter final : public Router, private PeerHandler {
   std::map<NodeId, StoreAccess> store_access_by_node_;
   std::map<NodeId, NodeId> data_nodes_by_gateway_;
   std::map<NodeId, SlowResource> slow_resources_;
+  // Without zeros.
+  std::map<NodeId, uint8_t> shed_levels_;
   Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.
   std::list<Callback<void(ShardId)>> listeners_;

@@ -23,10 +23,12 @@ class Router {
   virtual bool is_lagging(ShardId shard, NodeId node) const = 0;
   // Whether `node` has the machine label of the local node.
   virtual bool is_on_local_machine(NodeId /*node*/) const { return false; }
-  // Whether `node` says that its network or CPU is much slower than those of its peers. Players and
-  // the feeds of other nodes should then leave it. Listeners are told for each shard that it
-  // serves.
+  // Whether `node` says that its network or CPU is much slower than those of its peers. Players
+  // should then leave it. Listeners are told for each shard that it serves.
   virtual bool is_slow(NodeId node) const = 0;
+  // The share of its feeds that `node` asks to move, in units of 1 / kMaxShedLevel. Listeners are
+  // told likewise.
+  virtual uint8_t get_shed_level(NodeId /*node*/) const { return 0; }
   // The "host:port" that clients of `node` connect to; empty if unknown, draining, stopping or
   // slow.
   virtual std::string_view get_client_address(NodeId node) const = 0;

@@ -11,6 +11,7 @@
 #include "metadata/leader_balancer.h"
 #include "metadata/metadata_group.h"
 #include "metadata/replica_reconciler.h"
+#include "node/feed_shedder.h"
 #include "node/latency_monitor.h"
 #include "node/node_context.h"
 #include "node/scene_services.h"
@@ -45,6 +46,7 @@ struct DataServices {
   std::optional<ReplicaReconciler> reconciler;
   std::optional<LeaderBalancer> leader_balancer;
   std::optional<LatencyMonitor> latency_monitor;
+  std::optional<FeedShedder> feed_shedder;
   std::optional<BackupSource> backup_source;
   std::optional<Timer> corruption_timer;
   // For each shard without a local replica. An earlier replica's records stay in the store's files

@@ -1,7 +1,6 @@
 #include "view/feeds/feed_plan.h"
 
 #include <algorithm>
-#include <functional>
 #include <limits>
 #include <map>
 #include <set>
@@ -9,6 +8,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "cluster/feed_shedding.h"
 #include "common/shard_partition.h"
 
 namespace subspace {
@@ -47,17 +47,16 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
 
 int get_feed_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                      NodeId node) {
-  return 4 * int{router.is_lagging(shard, node)} +
-         2 * int{is_avoided_as_slow(router, preferences.local_node, shard, node)} +
+  return 4 * int{router.is_lagging(shard, node)} + 2 * int{is_shed_by(router, preferences, node)} +
          int{node == preferences.avoided_nodes[shard.value]};
 }
 
-// The players of a slow gateway leave, and moving their feeds would add to its load. With two
-// slow replicas, the third would answer the scene queries of all gateways, and fall behind.
-bool is_avoided_as_slow(const Router& router, NodeId gateway, ShardId shard, NodeId node) {
-  const auto is_slow = std::bind_front(&Router::is_slow, &router);
-  return is_slow(node) && !is_slow(gateway) &&
-         std::ranges::count_if(router.get_serving_nodes(shard), is_slow) == 1;
+// The players of a slow gateway leave, and moving their feeds would add to its load. A feed from
+// another machine would cost a busy one more than its own does.
+bool is_shed_by(const Router& router, const FeedPreferences& preferences, NodeId node) {
+  return preferences.seed % kMaxShedLevel < router.get_shed_level(node) &&
+         !router.is_slow(preferences.local_node) &&
+         (router.is_slow(node) || !router.is_on_local_machine(node));
 }
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
@@ -68,8 +67,11 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     // ring of copysets that is covered. Any other would leave a gap that needs a node of its own.
     int64_t alternative_count = 0;
     std::set<NodeId> alternatives;
+    // A penalty for one replica must not exchange the feeds of the others.
+    std::set<NodeId> replicas;
     for (const ShardId shard : offer.second) {
       for (const NodeId node : router.get_serving_nodes(shard)) {
+        replicas.insert(node);
         if (const auto other = offers.find(node); other != offers.end()) {
           alternative_count += std::ssize(other->second);
           alternatives.insert(node);
@@ -81,6 +83,7 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     return std::tuple(
         offer.first == preferences.local_node, router.is_on_local_machine(offer.first),
         offer.second.size(), -alternative_count,
+        offer.first == choose_round_robin(replicas, preferences.local_node),
         offer.first == choose_round_robin(alternatives, preferences.local_node), tie_breaker);
   };
 

@@ -19,7 +19,7 @@ struct PlannedFeed {
 
 struct FeedPreferences {
   NodeId local_node;
-  // Breaks the last ties.
+  // Breaks the last ties, and selects the shed level from which this gateway leaves a node.
   uint64_t seed = 0;
   // By shard id: a node that is used only if no other serves the shard. May be zero.
   std::vector<NodeId> avoided_nodes;
@@ -34,8 +34,8 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
 std::vector<PlannedFeed> split_by_scene_loop(const PeerNetwork& network, size_t shard_count,
                                              std::span<const PlannedFeed> plan);
 
-// Whether `gateway` should read `shard` from another replica than that of `node`.
-bool is_avoided_as_slow(const Router& router, NodeId gateway, ShardId shard, NodeId node);
+// Whether this gateway is among those that `node` asks to read other replicas.
+bool is_shed_by(const Router& router, const FeedPreferences& preferences, NodeId node);
 // A shard is fed only by its replicas with the lowest penalty. That of a healthy replica is zero.
 int get_feed_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                      NodeId node);

@@ -137,7 +137,7 @@ void FeedSet::check_feeds() {
   update_excluded_shards();
   release_lagging_shards();
   release_loading_shards();
-  release_shards_of_slow_nodes();
+  release_shed_shards();
   if (!covers_all_shards()) {
     assign_shards();
   } else if (is_complete_) {

@@ -142,6 +142,8 @@ class FeedSet {
     // When the shard last got a feed after having none. Its lag at that time is not that feed's.
     MonotonicTime assigned_at;
     MonotonicTime avoid_until;
+    // The node that has shed the shard, until it takes it back. May be zero.
+    NodeId shedding_node;
     MonotonicTime route_changed_at;
   };
 
@@ -149,7 +151,7 @@ class FeedSet {
   void update_excluded_shards();
   void release_lagging_shards();
   void release_loading_shards();
-  void release_shards_of_slow_nodes();
+  void release_shed_shards();
   void merge_feeds();
   bool is_return_to_local_machine_due();
   void consolidate_feeds();

@@ -143,22 +143,26 @@ void FeedSet::release_lagging_shards() {
   }
 }
 
-void FeedSet::release_shards_of_slow_nodes() {
+// Shards return as promptly as they leave, because a node adjusts its shed level by the result.
+void FeedSet::release_shed_shards() {
   for (size_t index = 0; index < shards_.size(); ++index) {
     const ShardId shard(index);
-    const Feed* feed = shards_[index].feed;
-    const auto is_slow = [&](NodeId node) {
-      return is_avoided_as_slow(router_, preferences_.local_node, shard, node);
+    ShardState& state = shards_[index];
+    if (state.feed == nullptr) continue;
+    const std::span<const NodeId> nodes = router_.get_serving_nodes(shard);
+    const auto is_usable = [&](NodeId node) {
+      return !is_shed_by(router_, preferences_, node) && !router_.is_lagging(shard, node);
     };
-    const auto is_better = [&](NodeId node) {
-      return !is_slow(node) && !router_.is_lagging(shard, node);
-    };
+    if (state.feed->node == state.shedding_node) state.shedding_node = NodeId();
+    const bool is_leaving = is_shed_by(router_, preferences_, state.feed->node) &&
+                            std::ranges::any_of(nodes, is_usable);
+    const bool is_returning =
+        std::ranges::count(nodes, state.shedding_node) != 0 &&
+        get_feed_penalty(router_, preferences_, shard, state.shedding_node) == 0;
     // A feed that has not finished its last move would start those queries again.
-    if (feed == nullptr || !is_slow(feed->node) || observer_.is_reloading(feed->id) ||
-        std::ranges::none_of(router_.get_serving_nodes(shard), is_better)) {
-      continue;
-    }
-    SUBSPACE_COUNT_PATH("feed_shard_moved_off_slow_node");
+    if (!(is_leaving || is_returning) || observer_.is_reloading(state.feed->id)) continue;
+    SUBSPACE_COUNT_PATH("feed_shard_shed");
+    state.shedding_node = is_leaving ? state.feed->node : NodeId();
     release_shard(shard);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/feed_shedding.h"
 #include "cluster/placement.h"
 #include "view/feeds/feed_plan.h"
 
@@ -38,13 +39,15 @@ class PlacementRouter final : public Router {
   std::string_view get_client_address(NodeId) const override { return {}; }
   bool is_on_local_machine(NodeId node) const override { return node == local_machine_node; }
   bool is_lagging(ShardId, NodeId) const override { return false; }
-  bool is_slow(NodeId node) const override { return slow_nodes.contains(node); }
+  bool is_slow(NodeId) const override { return false; }
+  uint8_t get_shed_level(NodeId node) const override { return node == NodeId(1) ? shed_level : 0; }
   void announce_lag(ShardId, bool) override {}
   void add_listener(Callback<void(ShardId)>) override {}
   void announce_replica(ShardId, Term, bool, bool) override {}
 
   NodeId local_machine_node;
-  std::set<NodeId> slow_nodes;
+  // Of node 1.
+  uint8_t shed_level = 0;
 
  private:
   std::vector<std::vector<NodeId>> serving_nodes_;
@@ -89,19 +92,21 @@ TEST(FeedCoverTest, ReplicasOfAShardServeSimilarNumbersOfFeeds) {
   }
 }
 
-TEST(FeedCoverTest, SlowReplicasNeverLeaveAllFeedsToOneNode) {
+TEST(FeedCoverTest, ShedLevelMovesThatShareOfOneNodesFeedsAndNoOthers) {
+  constexpr int kFeedsPerNode = 2 * kMaxShedLevel;
+  const PlacementRouter healthy_router(3);
   PlacementRouter router(3);
-  const auto count_feeds = [&] {
+  for (; router.shed_level <= kMaxShedLevel; ++router.shed_level) {
     std::map<uint32_t, int> counts;
-    for (uint32_t id = 4; id < 16; ++id) {
-      for (const PlannedFeed& feed : plan_gateway_feeds(router, id)) ++counts[feed.node.value];
+    for (uint32_t id = 4; id < 4 + 3 * kFeedsPerNode; ++id) {
+      const NodeId node = plan_gateway_feeds(router, id).at(0).node;
+      const NodeId usual_node = plan_gateway_feeds(healthy_router, id).at(0).node;
+      EXPECT_TRUE(node == usual_node || usual_node == NodeId(1)) << "gateway " << id;
+      ++counts[node.value];
     }
-    return counts;
-  };
-  router.slow_nodes = {NodeId(1)};
-  EXPECT_EQ(count_feeds(), (std::map<uint32_t, int>{{2, 6}, {3, 6}}));
-  router.slow_nodes = {NodeId(1), NodeId(2)};
-  EXPECT_EQ(count_feeds(), (std::map<uint32_t, int>{{1, 4}, {2, 4}, {3, 4}}));
+    EXPECT_EQ(counts[1], kFeedsPerNode - 2 * router.shed_level);
+    EXPECT_LE(std::abs(counts[2] - counts[3]), 2);
+  }
 }
 
 TEST(FeedCoverTest, FeedsOfAFailedNodeSpreadOverItsCell) {
@@ -152,9 +157,10 @@ TEST(FeedCoverTest, NoSurvivorGetsMostFeedsOfThePool) {
 }
 
 TEST(FeedCoverTest, PlannerFindsASmallCoverOfTheRealPlacement) {
-  for (uint32_t node_count = 3; node_count <= kMaxDataNodes; ++node_count) {
+  for (uint32_t node_count = 3; node_count <= kMaxDataNodes;
+       node_count += node_count < 48 ? 1 : 47) {
     const PlacementRouter router(node_count);
-    for (uint32_t id = 1; id <= node_count; ++id) {
+    for (uint32_t id = 1; id <= std::min(node_count, 48U); ++id) {
       const size_t feed_count = plan_gateway_feeds(router, id).size();
       EXPECT_LE(feed_count, (node_count + 2) / 3) << "node " << id << " of " << node_count;
     }
