@@ -1,3 +1,4 @@
+#include "common/path_counter.h"
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -163,6 +164,34 @@ TEST_F(ChatDeliveryTest, ErasureIsAnnouncedToAGatewayThatWasDetached) {
   EXPECT_GRANTED(members_[1]->join_channel(channel, 0));
   run_for(1s);
   EXPECT_THAT(list_texts(*members_[1]), ElementsAre(""));
+}
+
+uint64_t count_backlog_reads() {
+  return path_counter<"chat_backlog_read">.get_count() +
+         path_counter<"chat_backlog_shared">.get_count();
+}
+
+TEST_F(ChatDeliveryTest, ReadersOfADetachedGatewayShareOneReadOfTheMissedMessages) {
+  connect_members();
+  for (uint64_t id = kMemberCount + 1; id <= 20; ++id)
+    members_.push_back(&connect_to_node({PlayerId(id)}, 3));
+  const v1::Channel channel = make_channel("all");
+  for (BlockingClient* member : members_) EXPECT_GRANTED(member->join_channel(channel));
+  BlockingClient& sender = connect_to_node({PlayerId(99)}, 0);
+  const uint64_t previous_count = count_backlog_reads();
+
+  simulation_.get_network().partition({"node1", "node2", "node3"}, {"node4"});
+  for (const char* text : {"first", "private", "third"})
+    EXPECT_GRANTED(sender.send_chat(channel, text));
+  EXPECT_GRANTED(operator_->call_operator(
+      parse_message<v1::OperatorRequest>("redact_chat <channel <name: 'all'> sequence: 2>")));
+  simulation_.get_network().heal(/*reset_probability=*/1);
+  run_for(1500ms);
+  EXPECT_GRANTED(sender.send_chat(channel, "fourth"));
+  run_for(200ms);
+  for (BlockingClient* member : members_)
+    EXPECT_THAT(list_texts(*member), ElementsAre("first", "", "third", "fourth"));
+  EXPECT_EQ(count_backlog_reads() - previous_count, 1);
 }
 
 TEST_F(ChatDeliveryTest, ErasureRedactsChatThatIsInFlight) {

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/task_scope.h"
 #include "gateway/connection/frame_scheduler.h"
 #include "shard_link/shard_client.h"
 
@@ -22,14 +24,17 @@ class ChatSubscriber {
   virtual void on_redaction(const v1::ChatMessage& message) = 0;
 
  private:
+  friend class ChatFeed;
   friend class ChatHub;
 
   // In ChatFeed::subscribers_.
   size_t index_ = 0;
+  bool is_awaiting_load_ = false;
 };
 
 // A node's one subscription to a channel. It keeps the last few seconds of messages, encoded once;
-// subscribers pull them at their own pace, and read the shard if they fall further behind.
+// subscribers pull them at their own pace. If they fall further behind, the feed reads the shard
+// once for all of them, unless they are few.
 class ChatFeed final : private ChannelListener {
  public:
   ChatFeed(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
@@ -44,6 +49,12 @@ class ChatFeed final : private ChannelListener {
   ClusterTime get_log_time(uint64_t sequence) const {
     return recent_messages_[recent_messages_.size() - 1 - (newest_sequence_ - sequence)].log_time;
   }
+  // Whether a subscriber that lacks the message should call load_messages() rather than read it.
+  bool can_load_messages(uint64_t first_sequence) const;
+  bool is_loading() const { return load_.has_value(); }
+  // Extends the recent messages back to `first_sequence`, unless a load is running. `subscriber`
+  // gets on_channel_advanced() when the load has ended, with or without that message.
+  void load_messages(uint64_t first_sequence, ChatSubscriber& subscriber);
   // As of the latest message.
   bool is_broadcast() const { return is_broadcast_; }
 
@@ -59,6 +70,13 @@ class ChatFeed final : private ChannelListener {
   void on_subscribed(uint64_t newest_sequence) override;
   void on_chat_message(const v1::ChatMessage& message, bool is_broadcast) override;
   void on_chat_redaction(const v1::ChatMessage& message) override;
+  uint64_t get_first_recent_sequence() const {
+    return newest_sequence_ + 1 - recent_messages_.size();
+  }
+  RecentMessage encode_message(const v1::ChatMessage& message) const;
+  void accept_loaded_page(const v1::Reply& reply);
+  // Drops the reply of a load that is running.
+  void end_load();
   void notify_subscribers();
   void drop_old_messages(MonotonicTime now);
 
@@ -71,6 +89,10 @@ class ChatFeed final : private ChannelListener {
   // Consecutive, and ending at newest_sequence_.
   std::deque<RecentMessage> recent_messages_;
   std::vector<ChatSubscriber*> subscribers_;
+  // The shard no longer has the messages up to this one.
+  uint64_t expired_sequence_ = 0;
+  // Exists while a read is in flight, or waits to be repeated.
+  std::optional<TaskScope> load_;
 };
 
 // The feeds of the channels that this node's connections have joined.
