@@ -44,11 +44,11 @@ void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
   Attachment& attachment = *entry;
   link::Attached snapshot{.progress = progress_};
   if (gateway.loop == kMainLoop) {
-    const link::FlatPopulation& population = population_.get_population();
+    const link::PopulationMap& population = population_.get_population();
     snapshot.population = {population.begin(), population.end()};
     snapshot.events = shard_.get_events();
     snapshot.latest_start = {shard_.get_reference().get_latest_start()};
-    snapshot.departure_times = shard_.get_clocks().get_departure_times();
+    snapshot.departure_times = shard_.get_clocks().get_departure_times(request.directory_time);
   }
   const PlayerTables& players = shard_.get_players();
   for (const link::Claim& claim : request.claims) {

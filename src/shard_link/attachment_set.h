@@ -4,6 +4,8 @@
 #include <set>
 #include <vector>
 
+#include <boost/container/flat_map.hpp>
+
 #include "shard/shard.h"
 #include "shard_link/link_frame.h"
 #include "shard_link/population_counter.h"

@@ -61,6 +61,8 @@ struct Attach {
   // A leader that has applied less is out of date, and refuses.
   LogIndex min_index;
   std::vector<Claim> claims;
+  // A main loop's directory has all departures before this log time.
+  ClusterTime directory_time;
 };
 
 // In either direction.
@@ -131,7 +133,7 @@ struct Attached {
   Population population;
   EventsByName events;
   LatestStart latest_start;
-  // The gateway may have missed the reports of these subspaces.
+  // From Attach::directory_time on. The gateway may have missed the reports of these subspaces.
   std::map<SubspaceId, ClusterTime> departure_times;
 };
 

@@ -1,22 +1,22 @@
 #pragma once
 
-#include <algorithm>
-#include <iterator>
-
-#include <boost/container/flat_map.hpp>
-
+#include "common/hash_map.h"
 #include "shard_link/link_messages.h"
 
 namespace subspace::link {
 
-// A Population that is kept and compared. A tree would miss the CPU cache at every node.
-using FlatPopulation = boost::container::flat_map<SubspaceId, uint32_t>;
+// A Population that is kept. A large shard's has thousands of entries, and hundreds of changes a
+// second on every node.
+using PopulationMap = HashMap<SubspaceId, uint32_t>;
 
 // The change that turns `previous` into `current`.
-inline PopulationChange compare_populations(const FlatPopulation& previous,
-                                            const FlatPopulation& current) {
+inline PopulationChange compare_populations(const PopulationMap& previous,
+                                            const Population& current) {
   PopulationChange change;
-  std::ranges::set_difference(current, previous, std::inserter(change.counts, change.counts.end()));
+  for (const auto& [subspace, count] : current) {
+    const auto found = previous.find(subspace);
+    if (found == previous.end() || found->second != count) change.counts[subspace] = count;
+  }
   for (const auto& [subspace, count] : previous) {
     if (!current.contains(subspace)) change.counts[subspace] = 0;
   }

@@ -21,7 +21,7 @@ class PopulationCounter {
   link::PopulationChange update_counts(ClusterTime now);
 
   // Both as of the last update_counts().
-  const link::FlatPopulation& get_population() const { return population_; }
+  const link::PopulationMap& get_population() const { return population_; }
   size_t get_login_count() const { return login_count_; }
 
  private:
@@ -39,7 +39,7 @@ class PopulationCounter {
   HashMap<uint64_t, CountedLogin> logins_;
   // The logins whose subspace may change, with the log time from which it may.
   absl::btree_set<std::pair<ClusterTime, uint64_t>> due_logins_;
-  link::FlatPopulation population_;
+  link::PopulationMap population_;
   size_t login_count_ = 0;
 };
 

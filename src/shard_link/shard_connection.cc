@@ -121,7 +121,7 @@ void ShardConnection::follow_leader() {
   writer_.emplace(context_.network, *leader, Service::kShardServer,
                   link::Header{shard_, context_.gateway_id, ++attachment_number_});
   writer_->append_gateway_message(
-      link::Attach{players_.get_progress().index, players_.list_claims()});
+      link::Attach{players_.get_progress().index, players_.list_claims(), directory_time_});
   writer_->send_frame();
   attach_deadline_ = context_.loop.get_time() + kAttachTimeout;
 }
@@ -208,8 +208,7 @@ void ShardConnection::complete_attachment(const link::Attached& snapshot) {
   }
   note_progress(snapshot.progress);
   players_.apply_snapshot(snapshot);
-  apply_population_change(link::compare_populations(
-      population_, {snapshot.population.begin(), snapshot.population.end()}));
+  apply_population_change(link::compare_populations(population_, snapshot.population));
   if (context_.directory_listener != nullptr) {
     for (const auto& [subspace, time] : snapshot.departure_times) {
       context_.directory_listener->on_subspace_left(subspace, snapshot.progress.time - time);
@@ -281,6 +280,7 @@ void ShardConnection::expire_call(CallId id) {
 }
 
 void ShardConnection::apply_population_change(const link::PopulationChange& change) {
+  directory_time_ = players_.get_progress().time;
   for (const auto& [subspace, count] : change.counts) {
     const int64_t difference = int64_t{count} - std::exchange(population_[subspace], count);
     if (count == 0) population_.erase(subspace);

@@ -104,7 +104,9 @@ class ShardConnection {
   std::vector<CallId> calls_to_retry_;
   PlayerRegistry players_;
   ChannelSubscriptions subscriptions_;
-  link::FlatPopulation population_;
+  link::PopulationMap population_;
+  // The log time of the last report of that population.
+  ClusterTime directory_time_;
   // Reused, so that acknowledging an update allocates nothing.
   v1::Reply update_reply_;
   std::string payload_patch_;

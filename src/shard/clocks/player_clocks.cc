@@ -175,9 +175,12 @@ void PlayerClocks::record_departure(SubspaceId subspace) {
   departures_by_time_.emplace(context_.now, subspace);
 }
 
-std::map<SubspaceId, ClusterTime> PlayerClocks::get_departure_times() const {
+std::map<SubspaceId, ClusterTime> PlayerClocks::get_departure_times(ClusterTime min_time) const {
   std::map<SubspaceId, ClusterTime> times;
-  for (const auto& [time, subspace] : departures_by_time_) times[subspace] = time;
+  for (auto entry = departures_by_time_.rbegin();
+       entry != departures_by_time_.rend() && entry->first >= min_time; ++entry) {
+    times[entry->second] = entry->first;
+  }
   return times;
 }
 

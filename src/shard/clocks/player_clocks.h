@@ -53,8 +53,9 @@ class PlayerClocks {
 
   // Tells the listener that the online player of `account` leaves their subspace, if any.
   void report_departure(const Account& account);
-  // The last departure from each subspace. It covers at least subspace_retention_ms.
-  std::map<SubspaceId, ClusterTime> get_departure_times() const;
+  // The last departure from each subspace, if it was at or after `min_time`. It covers at least
+  // subspace_retention_ms.
+  std::map<SubspaceId, ClusterTime> get_departure_times(ClusterTime min_time) const;
 
  private:
   ClockRules get_rules() const {

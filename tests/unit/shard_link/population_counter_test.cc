@@ -36,7 +36,7 @@ TEST(PopulationCounterTest, ChangesAddUpToACountOfAllClocks) {
       if (!clock.is_warping(now)) ++expected[clock.get_final_subspace(now)];
     }
     ASSERT_EQ(published, expected) << step;
-    const link::FlatPopulation& population = counter.get_population();
+    const link::PopulationMap& population = counter.get_population();
     ASSERT_EQ(link::Population(population.begin(), population.end()), expected) << step;
     ASSERT_EQ(counter.get_login_count(), clocks.size()) << step;
   }
