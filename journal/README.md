@@ -48,6 +48,7 @@
 | [history](decisions/history.md) | Storing vessel history |
 | [identity-providers](decisions/identity-providers.md) | Keys and accounts of an identity provider |
 | [large-clusters](decisions/large-clusters.md) | What grows faster than the players |
+| [feed-shedding](decisions/feed-shedding.md) | Feeds follow the measured load of scene loops |
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
 | [log-spill](decisions/log-spill.md) | Keeping an absent replica's log on disk |
