@@ -188,23 +188,39 @@ HWY_INLINE Mask filter_by_phase(const Keys& keys, const Probes& probes) {
   const Vectors first_axis{one - normal.x * scale, Neg(normal.y * scale),
                            Neg(CopySign(one, normal.z) * normal.x)};
   const MeanMotion mean = compute_mean_motion(keys, probes);
-  Vectors offset = load_vectors(probes, ProbeColumn::kDirectionX);
-  offset = subtract_scaled(offset, first_axis, simd::Cos(FloatTag(), mean.longitude_rad));
-  offset =
-      subtract_scaled(offset, cross(normal, first_axis), simd::Sin(FloatTag(), mean.longitude_rad));
+  const Vectors second_axis = cross(normal, first_axis);
+  const Floats longitude_cos = simd::Cos(FloatTag(), mean.longitude_rad);
+  const Floats longitude_sin = simd::Sin(FloatTag(), mean.longitude_rad);
+  const Vectors direction = load_vectors(probes, ProbeColumn::kDirectionX);
+  const Vectors offset = subtract_scaled(subtract_scaled(direction, first_axis, longitude_cos),
+                                         second_axis, longitude_sin);
 
-  const Vectors drift = subtract_scaled(load_vectors(probes, ProbeColumn::kAngularVelocityX),
-                                        normal, mean.rate_rad_s);
   const Floats sine =
       Min(one, (probes.load(ProbeColumn::kTubeRadius) + keys.load(KeyColumn::kTubeRadius)) *
                    probes.load(ProbeColumn::kInverseMinDistance));
   // At least asin(sine), and at 1 it reaches 2, the largest offset between two directions.
   const Floats contact_angle = sine * MulAdd(sine, sine, one);
-  const Floats limit = contact_angle +
-                       Sqrt(dot(drift, drift)) * probes.load(ProbeColumn::kHalfDuration) +
-                       probes.load(ProbeColumn::kAngleMargin) +
-                       keys.load(KeyColumn::kLongitudeMargin) + mean.error_rad;
-  return dot(offset, offset) <= limit * limit;
+  const Floats margin = contact_angle + probes.load(ProbeColumn::kAngleMargin) +
+                        keys.load(KeyColumn::kLongitudeMargin) + mean.error_rad;
+  const Floats half_duration = probes.load(ProbeColumn::kHalfDuration);
+  const Vectors angular_velocity = load_vectors(probes, ProbeColumn::kAngularVelocityX);
+  const Vectors drift = subtract_scaled(angular_velocity, normal, mean.rate_rad_s);
+  const Floats drift_limit = MulAdd(Sqrt(dot(drift, drift)), half_duration, margin);
+
+  // Crossing traffic also has to come close along the tangents of the two directions, from which
+  // each deviates by at most half the square of the angle that it turns.
+  const Vectors velocity = subtract_scaled(
+      subtract_scaled(cross(angular_velocity, direction), second_axis,
+                      mean.rate_rad_s * longitude_cos),
+      first_axis, Neg(mean.rate_rad_s * longitude_sin));
+  const Floats approach_s = dot(offset, velocity) / Max(dot(velocity, velocity), broadcast(1e-35F));
+  const Vectors closest =
+      subtract_scaled(offset, velocity, Min(Max(approach_s, Neg(half_duration)), half_duration));
+  const Floats tangent_limit =
+      MulAdd(MulAdd(mean.rate_rad_s, mean.rate_rad_s, dot(angular_velocity, angular_velocity)),
+             broadcast(0.5F) * half_duration * half_duration, margin);
+  return And(dot(offset, offset) <= drift_limit * drift_limit,
+             dot(closest, closest) <= tangent_limit * tangent_limit);
 }
 
 // Equatorial orbits pass the plane filter together, and their phase is a single angle, which needs
