@@ -23,21 +23,24 @@ struct Point {
 };
 
 // Entries of very different durations get separate trees: one long interval would otherwise make
-// the time bounds of its leaf useless.
+// the time bounds of its leaf useless. So would an eccentric orbit its radial bounds.
 struct TreeClass {
   friend auto operator<=>(const TreeClass&, const TreeClass&) = default;
 
   BodyId body;
   bool is_landed;
+  bool is_eccentric;
   float max_duration_ms;
 };
 
-TreeClass classify_tube(const Tube& tube) {
+TreeClass classify_tube(const Tube& tube, const OrbitKey& key) {
+  constexpr float kMaxCircularEccentricity = 0.04F;
   const double duration_ms =
       static_cast<double>(tube.interval.end.value) - static_cast<double>(tube.interval.start.value);
   float limit_ms = 4 * kQueryDurationMs;
   while (limit_ms < duration_ms) limit_ms *= 64;
-  return {tube.reference.body, tube.reference.is_landed, limit_ms};
+  return {tube.reference.body, tube.reference.is_landed,
+          key[KeyColumn::kEccentricity] > kMaxCircularEccentricity, limit_ms};
 }
 
 // The chance that a query meets a node is a product of one factor each for the axis, the distance
@@ -91,7 +94,8 @@ class SegmentBuilder {
   SegmentArrays build_arrays() && {
     std::map<TreeClass, std::vector<Point>> points_by_class;
     for (size_t index = 0; index < input_.size(); ++index) {
-      points_by_class[classify_tube(input_[index]->tube)].push_back(make_point(index));
+      const OrbitKey key = make_orbit_key(system_, input_[index]->tube);
+      points_by_class[classify_tube(input_[index]->tube, key)].push_back(make_point(index, key));
     }
     output_.entries.reserve(input_.size());
     output_.phase_keys.reserve(input_.size());
@@ -105,9 +109,8 @@ class SegmentBuilder {
   }
 
  private:
-  Point make_point(uint32_t input_index) const {
+  Point make_point(uint32_t input_index, const OrbitKey& key) const {
     const Tube& tube = input_[input_index]->tube;
-    const OrbitKey key = make_orbit_key(system_, tube);
     const RadialRange range = get_radial_range(key, tube.reference.is_landed);
     const auto [x, y, z] = get_tree_axis(key, tube.reference.is_landed);
     // Differences below the surface separate no queries.
