@@ -5,10 +5,8 @@
 namespace subspace {
 namespace {
 
-constexpr uint32_t kPartitionsPerBody = 4;
-
-uint32_t get_partition_index(BodyId body, bool is_landed, bool has_end) {
-  return kPartitionsPerBody * (body.value - 1) + 2 * is_landed + has_end;
+uint32_t get_partition_index(BodyId body, bool is_landed) {
+  return 2 * (body.value - 1) + is_landed;
 }
 
 // The leading bits of a float are a logarithmic scale, here 64 steps per doubling or 66 km in low
@@ -25,7 +23,7 @@ int32_t get_shell_number(const RadialRange& range, const Body& body) {
 
 ActiveTable::ActiveTable(const SolarSystem& system, size_t vessel_limit)
     : system_(system),
-      partitions_(kPartitionsPerBody * system.get_bodies().size()),
+      partitions_(2 * system.get_bodies().size()),
       replaced_vessels_(std::make_shared<VesselSequence>(vessel_limit)) {}
 
 void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes, uint8_t kind_mask) {
@@ -36,8 +34,7 @@ void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes, u
   rows.clear();
   for (const Tube& tube : tubes) {
     const OrbitKey key = make_orbit_key(system_, tube);
-    const uint32_t index = get_partition_index(tube.reference.body, tube.reference.is_landed,
-                                               tube.interval.end != kEndOfTime);
+    const uint32_t index = get_partition_index(tube.reference.body, tube.reference.is_landed);
     const RadialRange range = get_radial_range(key, tube.reference.is_landed);
     const int32_t shell_number = get_shell_number(range, system_.get_body(tube.reference.body));
     rows.push_back({index, partitions_[index].insert_row(shell_number, range, key,
@@ -63,14 +60,8 @@ void ActiveTable::visit_candidates(const Tube& query, const Probe& probe,
   EntryPointers candidates;
   for (const bool is_landed : {false, true}) {
     KeySelection rows;
-    const auto select_rows = [&](bool has_end) {
-      partitions_[get_partition_index(query.reference.body, is_landed, has_end)].select_rows(
-          get_radial_range(probe), rows);
-    };
-    // Every flying vessel has a tube of its recent past, which few queries overlap.
-    select_rows(true);
-    filter_key_times(rows, query.interval);
-    select_rows(false);
+    partitions_[get_partition_index(query.reference.body, is_landed)].select_rows(
+        get_radial_range(probe), rows);
     for (auto next = rows.begin(); next != rows.end();) {
       const auto first = std::exchange(next, next + std::min(kBlocksPerBatch, rows.end() - next));
       KeySelection selection(first, next);

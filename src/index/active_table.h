@@ -36,7 +36,7 @@ class ActiveTable final : public EntrySource {
   };
 
   const SolarSystem& system_;
-  // Four for each body: in flight or landed, and with or without an end.
+  // Two for each body: in flight and landed.
   std::vector<ShellTable<KeyColumn, IndexEntry>> partitions_;
   HashMap<VesselId, boost::container::small_vector<RowAddress, 2>> rows_by_vessel_;
   std::shared_ptr<VesselSequence> replaced_vessels_;

@@ -124,12 +124,6 @@ HWY_INLINE Vectors load_vectors(const Reader& reader, Column x_column) {
 }
 
 template <typename Keys, typename Probes>
-HWY_INLINE Mask filter_by_time(const Keys& keys, const Probes& probes) {
-  return And(keys.load(KeyColumn::kStartTime) <= probes.load(ProbeColumn::kEndTime),
-             probes.load(ProbeColumn::kStartTime) <= keys.load(KeyColumn::kEndTime));
-}
-
-template <typename Keys, typename Probes>
 HWY_INLINE Mask filter_by_surface_position(const Keys& keys, const Probes& probes) {
   const Vectors offset =
       subtract_scaled(load_vectors(keys, KeyColumn::kAxisX),
@@ -215,10 +209,10 @@ HWY_INLINE Mask filter_by_phase(const Keys& keys, const Probes& probes) {
 
   // Crossing traffic also has to come close along the tangents of the two directions, from which
   // each deviates by at most half the square of the angle that it turns.
-  const Vectors velocity =
-      subtract_scaled(subtract_scaled(cross(angular_velocity, direction), second_axis,
-                                      mean.rate_rad_s * longitude_cos),
-                      first_axis, Neg(mean.rate_rad_s * longitude_sin));
+  const Vectors velocity = subtract_scaled(
+      subtract_scaled(cross(angular_velocity, direction), second_axis,
+                      mean.rate_rad_s * longitude_cos),
+      first_axis, Neg(mean.rate_rad_s * longitude_sin));
   const Floats approach_s = dot(offset, velocity) / Max(dot(velocity, velocity), broadcast(1e-35F));
   const Vectors closest =
       subtract_scaled(offset, velocity, Min(Max(approach_s, Neg(half_duration)), half_duration));
@@ -258,11 +252,10 @@ HWY_INLINE uint32_t* append_indexes(Mask mask, size_t first_index, uint32_t* out
   return output + CountTrue(FloatTag(), mask);
 }
 
-enum class Stage { kTime, kSurfacePosition, kAzimuth, kPlane, kRadius, kPhase };
+enum class Stage { kSurfacePosition, kAzimuth, kPlane, kRadius, kPhase };
 
 template <Stage kStage, typename Keys, typename Probes>
 HWY_INLINE Mask apply_stage(const Keys& keys, const Probes& probes) {
-  if constexpr (kStage == Stage::kTime) return filter_by_time(keys, probes);
   if constexpr (kStage == Stage::kSurfacePosition) return filter_by_surface_position(keys, probes);
   if constexpr (kStage == Stage::kAzimuth) return filter_by_azimuth(keys, probes);
   if constexpr (kStage == Stage::kPlane) return filter_by_plane(keys, probes);
@@ -308,10 +301,6 @@ HWY_INLINE void run_stage(Selection<Column, Value>& selection, const Row<Other> 
   selection.resize(kept_count);
 }
 
-void filter_key_block_times(KeySelection& keys, const Probe& probe) {
-  run_stage<Stage::kTime>(keys, probe);
-}
-
 // Cheapest first.
 void filter_key_blocks(KeySelection& keys, bool is_landed, const Probe& probe) {
   if (is_landed) return run_stage<Stage::kSurfacePosition>(keys, probe);
@@ -322,7 +311,7 @@ void filter_key_blocks(KeySelection& keys, bool is_landed, const Probe& probe) {
 }
 
 template <bool kIsLanded>
-HWY_INLINE void run_bounds_stage(const OrbitKey key, std::span<const BoundsBlock> blocks,
+HWY_INLINE void run_bounds_stage(const BoundsQuery query, std::span<const BoundsBlock> blocks,
                                  const std::span<const uint32_t> block_indexes, RowIndexes& rows) {
   using enum ProbeColumn;
   constexpr size_t kPrefetchDistance = 4;
@@ -333,9 +322,9 @@ HWY_INLINE void run_bounds_stage(const OrbitKey key, std::span<const BoundsBlock
     for (size_t index = first; index < end; ++index)
       __builtin_prefetch(&blocks[block_index].columns[index]);
   };
-  const RowReader<KeyColumn> keys{key};
+  const RowReader<KeyColumn> keys{query.key};
   const auto landed_distance_m =
-      static_cast<float>(kIsLanded ? norm(key.get_vector(KeyColumn::kAxisX)) : 0);
+      static_cast<float>(kIsLanded ? norm(query.key.get_vector(KeyColumn::kAxisX)) : 0);
   rows.clear();
   rows.resize(block_indexes.size() * kBlockRowCount, boost::container::default_init);
   uint32_t* output = rows.data();
@@ -347,7 +336,8 @@ HWY_INLINE void run_bounds_stage(const OrbitKey key, std::span<const BoundsBlock
     const uint32_t block_index = block_indexes[index];
     for (size_t lane = 0; lane < kBlockRowCount; lane += Lanes(FloatTag())) {
       const BlockReader<ProbeColumn, BoundsBlock> probes{blocks[block_index], lane};
-      Mask mask = filter_by_time(keys, probes);
+      Mask mask = And(broadcast(query.start_time) <= probes.load(kEndTime),
+                      probes.load(kStartTime) <= broadcast(query.end_time));
       if constexpr (kIsLanded) {
         mask = And(mask, Abs(probes.load(kDistance) - broadcast(landed_distance_m)) <=
                              probes.load(kDistanceMargin) + keys.load(KeyColumn::kTubeRadius));
@@ -361,10 +351,10 @@ HWY_INLINE void run_bounds_stage(const OrbitKey key, std::span<const BoundsBlock
   rows.resize(output - rows.data());
 }
 
-void filter_bounds_blocks(const OrbitKey& key, bool is_landed, std::span<const BoundsBlock> blocks,
+void filter_bounds_blocks(const BoundsQuery& query, std::span<const BoundsBlock> blocks,
                           std::span<const uint32_t> block_indexes, RowIndexes& rows) {
-  is_landed ? run_bounds_stage<true>(key, blocks, block_indexes, rows)
-            : run_bounds_stage<false>(key, blocks, block_indexes, rows);
+  query.is_landed ? run_bounds_stage<true>(query, blocks, block_indexes, rows)
+                  : run_bounds_stage<false>(query, blocks, block_indexes, rows);
 }
 
 template <bool kIsLanded>
@@ -459,7 +449,6 @@ HWY_AFTER_NAMESPACE();
 namespace subspace {
 
 HWY_EXPORT(filter_key_blocks);
-HWY_EXPORT(filter_key_block_times);
 HWY_EXPORT(filter_bounds_blocks);
 HWY_EXPORT(filter_leaf_rows);
 HWY_EXPORT(filter_phase_keys);
@@ -469,17 +458,10 @@ void filter_keys(KeySelection& keys, bool is_landed, const Probe& probe) {
   HWY_DYNAMIC_DISPATCH(filter_key_blocks)(keys, is_landed, probe);
 }
 
-void filter_key_times(KeySelection& keys, TimeInterval interval) {
-  Probe probe;
-  probe[ProbeColumn::kStartTime] = static_cast<float>(interval.start.value);
-  probe[ProbeColumn::kEndTime] = static_cast<float>(interval.end.value);
-  HWY_DYNAMIC_DISPATCH(filter_key_block_times)(keys, probe);
-}
-
-void filter_bounds(const OrbitKey& key, bool is_landed, std::span<const BoundsBlock> blocks,
+void filter_bounds(const BoundsQuery& query, std::span<const BoundsBlock> blocks,
                    const RowIndexes& block_indexes, RowIndexes& rows) {
   HWY_DYNAMIC_DISPATCH(filter_bounds_blocks)
-  (key, is_landed, blocks, {block_indexes.data(), block_indexes.size()}, rows);
+  (query, blocks, {block_indexes.data(), block_indexes.size()}, rows);
 }
 
 void filter_leaves(std::span<const LeafSelection> leaves, bool is_landed, const Probe& probe,

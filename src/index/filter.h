@@ -13,7 +13,7 @@ namespace subspace {
 struct IndexEntry;
 
 using KeySelection = Selection<KeyColumn, IndexEntry>;
-using RowIndexes = boost::container::small_vector<uint32_t, 4096>;
+using RowIndexes = boost::container::small_vector<uint32_t, 1024>;
 
 struct LeafSelection {
   const QuantizedLeaf* leaf;
@@ -22,15 +22,27 @@ struct LeafSelection {
   uint32_t row_count;
 };
 
-// The second compares only the intervals, which the first ignores.
+// A key with its interval, as kStartTime and kEndTime of a probe hold one.
+struct BoundsQuery {
+  BoundsQuery(const SolarSystem& system, const Tube& tube)
+      : key(make_orbit_key(system, tube)),
+        is_landed(tube.reference.is_landed),
+        start_time(static_cast<float>(tube.interval.start.value)),
+        end_time(static_cast<float>(tube.interval.end.value)) {}
+
+  OrbitKey key;
+  bool is_landed;
+  float start_time;
+  float end_time;
+};
+
 void filter_keys(KeySelection& keys, bool is_landed, const Probe& probe);
-void filter_key_times(KeySelection& keys, TimeInterval interval);
 
 // These two apply all filters but that of the phase. They replace `rows` with those that pass, of
 // `leaves` or of the blocks at `block_indexes`.
 void filter_leaves(std::span<const LeafSelection> leaves, bool is_landed, const Probe& probe,
                    RowIndexes& rows);
-void filter_bounds(const OrbitKey& key, bool is_landed, std::span<const BoundsBlock> blocks,
+void filter_bounds(const BoundsQuery& query, std::span<const BoundsBlock> blocks,
                    const RowIndexes& block_indexes, RowIndexes& rows);
 
 // For keys in flight. Both erase from `rows`, which are indexes into the span.

@@ -60,8 +60,6 @@ OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube) {
   const Conic conic = make_conic(body, tube.reference);
   const auto& [position, velocity] = conic.get_initial_state();
   OrbitKey key;
-  key[kStartTime] = static_cast<float>(tube.interval.start.value);
-  key[kEndTime] = static_cast<float>(tube.interval.end.value);
   key[kTubeRadius] = get_effective_radius(tube, tube.interval.start);
   if (tube.reference.is_landed) {
     key.set_vector(kAxisX, position);

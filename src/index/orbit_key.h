@@ -29,13 +29,10 @@ enum class KeyColumn {
   kMeanLongitude,
   // See compute_azimuth_margin(). It includes kLongitudeMargin.
   kAzimuthMargin,
-  // In milliseconds. Rounding preserves the order of times, but may make them equal.
-  kStartTime,
-  kEndTime,
   kCount,
 };
 
-// What the filters know about an indexed tube. The phase factor is the orbital
+// What the filters know about an indexed tube, for all times. The phase factor is the orbital
 // frequency in turns per millisecond.
 using OrbitKey = Row<KeyColumn>;
 using KeyBlock = Block<KeyColumn>;

@@ -136,21 +136,20 @@ void ProbeTable::rebuild_tree() {
   change_count_ = 0;
 }
 
-void ProbeTable::find_scenes(const OrbitKey& key, bool is_landed,
-                             SceneCandidates& candidates) const {
+void ProbeTable::find_scenes(const BoundsQuery& query, SceneCandidates& candidates) const {
   std::array<RowIndexes, 2> buffers;
   RowIndexes* input = &buffers[0];
   RowIndexes* output = &buffers[1];
   if (levels_.size() > 1) input->push_back(0);
   for (size_t level = levels_.size() - 1; level > 0; --level) {
-    filter_bounds(key, is_landed, levels_[level], *input, *output);
+    filter_bounds(query, levels_[level], *input, *output);
     std::swap(input, output);
   }
   for (size_t block = sorted_block_count_; block < levels_[0].size(); ++block)
     input->push_back(block);
-  filter_bounds(key, is_landed, levels_[0], *input, *output);
+  filter_bounds(query, levels_[0], *input, *output);
   for (uint32_t& index : *output) index = ids_[index];
-  if (!is_landed) filter_phases(key, phases_, *output);
+  if (!query.is_landed) filter_phases(query.key, phases_, *output);
   for (const uint32_t id : *output) __builtin_prefetch(candidates.emplace_back(&scenes_[id]));
 }
 

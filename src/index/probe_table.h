@@ -30,8 +30,8 @@ class ProbeTable {
   uint32_t insert_probe(const Probe& probe, const SceneSummary& scene);
   void erase_probe(uint32_t id);
 
-  // Appends at least the scenes that the tube of `key` meets. They are valid until the next change.
-  void find_scenes(const OrbitKey& key, bool is_landed, SceneCandidates& candidates) const;
+  // Appends at least the scenes that `query` meets. They are valid until the next change.
+  void find_scenes(const BoundsQuery& query, SceneCandidates& candidates) const;
 
  private:
   // The direction from the body, and a logarithm of the distance.

@@ -79,10 +79,10 @@ std::vector<SceneMatch> SceneIndex::find_matches(
 }
 
 SceneCandidates SceneIndex::find_candidates(const Tube& tube) const {
-  const OrbitKey key = make_orbit_key(system_, tube);
+  const BoundsQuery query(system_, tube);
   SceneCandidates candidates;
   for (const ProbeTable& table : probes_[tube.reference.body.value])
-    table.find_scenes(key, tube.reference.is_landed, candidates);
+    table.find_scenes(query, candidates);
   return candidates;
 }
 

@@ -145,7 +145,6 @@ void expect_filters_pass_every_contact(uint64_t seed) {
     bool has_probe_passed = false;
     for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
       KeySelection selected_keys{{&keys, nullptr, 1U << lane}};
-      filter_key_times(selected_keys, query.interval);
       filter_keys(selected_keys, is_landed, probe);
       has_key_passed |= !selected_keys.empty();
 
@@ -159,7 +158,7 @@ void expect_filters_pass_every_contact(uint64_t seed) {
       blocks[0].set_row(0, std::exchange(previous_probe, probe));
       blocks[0].set_row(1, probe);
       blocks[1].set_row(lane, blocks[0].enclose_rows());
-      filter_bounds(key, is_landed, blocks, {0, 1}, rows);
+      filter_bounds(BoundsQuery(solar_system, other), blocks, {0, 1}, rows);
       if (std::ranges::count(rows, 1) + std::ranges::count(rows, kBlockRowCount + lane) < 2)
         continue;
       rows = {0};
