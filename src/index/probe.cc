@@ -109,6 +109,36 @@ std::vector<Probe> make_probes(const PreparedTube& tube) {
   return {make_shell_probe()};
 }
 
+bool may_meet_orbit(const Body& body, const Tube& tube, const Probe& probe) {
+  if (tube.reference.is_landed) return true;
+  const Conic conic = make_conic(body, tube.reference);
+  const double radius_m = get_effective_radius(tube, tube.interval.start);
+  const double margin_m = probe[kChordMargin] + radius_m;
+  const Vector3 centre = probe.get_vector(kCentreX);
+  const Vector3 half_chord = probe.get_vector(kHalfChordX);
+
+  // The chord is centre + fraction * half_chord. These are the fractions near the plane.
+  const Vector3 normal = get_orbit_normal(conic);
+  const double height_m = dot(normal, centre);
+  const double climb_m = dot(normal, half_chord);
+  if (std::abs(height_m) > std::abs(climb_m) + margin_m) return false;
+  const auto find_fraction = [&](double sign) {
+    return climb_m == 0 ? sign : std::clamp((sign * margin_m - height_m) / climb_m, -1., 1.);
+  };
+  const double first = find_fraction(-1);
+  const double last = find_fraction(1);
+
+  // Every point r of a conic satisfies |r| + e . r = semi-latus rectum.
+  const Vector3 eccentricity = conic.get_eccentricity_vector();
+  const Vector3 momentum = conic.get_angular_momentum();
+  const double slope_m = dot(eccentricity, half_chord);
+  const double residual_m = probe[kDistance] + dot(eccentricity, centre) +
+                            slope_m * (first + last) / 2 - dot(momentum, momentum) / body.mu;
+  return std::abs(residual_m) <= probe[kDistanceMargin] + radius_m +
+                                     std::abs(slope_m * (last - first) / 2) +
+                                     norm(eccentricity) * margin_m;
+}
+
 Probe make_shell_probe(RadialRange distances) {
   Probe probe;
   for (const ProbeColumn margin :

@@ -64,6 +64,11 @@ std::vector<Probe> make_probes(const PreparedTube& tube);
 // It passes at least the tubes that may be within `distances` of the centre of their body.
 Probe make_shell_probe(RadialRange distances = {0, kUnbounded});
 
+// False only if `tube`, which is around `body`, stays clear of the tube of `probe`. Unlike the SIMD
+// filters, it requires the orbit's radius to fit where the chord meets the orbit's plane. That
+// excludes most eccentric orbits for a tenth of the cost of a contact test.
+bool may_meet_orbit(const Body& body, const Tube& tube, const Probe& probe);
+
 inline bool is_equatorial(const Probe& probe) {
   return probe[ProbeColumn::kAzimuthMargin] < kUnbounded;
 }

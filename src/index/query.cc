@@ -30,13 +30,14 @@ void IndexQuery::search_source(const CandidateSource& source,
   const Tube& tube = prepared_.get_tube();
   DecodedEntries storage;
   HashSet<const IndexEntry*> seen;
-  const auto add_candidates = [&](const EntryPointers& entries) {
+  const auto add_candidates = [&](const Probe& probe, const EntryPointers& entries) {
     for (size_t index = 0; index < entries.size(); ++index) {
       const IndexEntry* upcoming = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
       __builtin_prefetch(upcoming);
       __builtin_prefetch(&upcoming->tube.interval);
       const IndexEntry& entry = *entries[index];
       if (share_body_and_time(tube, entry.tube) &&
+          may_meet_orbit(prepared_.get_body(), entry.tube, probe) &&
           (probes_.size() == 1 || seen.insert(&entry).second) && is_eligible(entry)) {
         candidates_.push_back({entry});
       }
@@ -44,7 +45,10 @@ void IndexQuery::search_source(const CandidateSource& source,
     rank_candidates();
     shrink_radius(kShrinkFactor);
   };
-  for (const Probe& probe : probes_) source.visit_candidates(tube, probe, storage, add_candidates);
+  for (const Probe& probe : probes_) {
+    source.visit_candidates(tube, probe, storage,
+                            [&](const EntryPointers& entries) { add_candidates(probe, entries); });
+  }
   shrink_radius(1);
 }
 

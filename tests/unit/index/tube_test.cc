@@ -119,6 +119,7 @@ TEST(Probes, StayBoundedAtTheHighestValidSpeed) {
 void expect_filters_pass_every_contact(uint64_t seed) {
   TubeGenerator generator(seed);
   int rejected_count = 0;
+  int rejected_orbit_count = 0;
   int rejected_leaf_count = 0;
   int rejected_probe_count = 0;
   Probe previous_probe = make_shell_probe();
@@ -141,12 +142,14 @@ void expect_filters_pass_every_contact(uint64_t seed) {
     const LeafSelection selected_leaf{&leaf, 0, static_cast<uint32_t>(leaf_keys.size())};
 
     bool has_key_passed = false;
+    bool has_orbit_passed = false;
     bool has_leaf_passed = false;
     bool has_probe_passed = false;
     for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
       KeySelection selected_keys{{&keys, nullptr, 1U << lane}};
       filter_keys(selected_keys, is_landed, probe);
       has_key_passed |= !selected_keys.empty();
+      has_orbit_passed |= may_meet_orbit(solar_system.get_body(other.reference.body), other, probe);
 
       RowIndexes rows;
       filter_leaves({&selected_leaf, 1}, is_landed, probe, rows);
@@ -166,13 +169,15 @@ void expect_filters_pass_every_contact(uint64_t seed) {
       if (!is_landed) filter_phases(key, {&phase_probe, 1}, rows);
       has_probe_passed |= !rows.empty();
     }
+    rejected_orbit_count += has_orbit_passed ? 0 : 1;
     rejected_leaf_count += has_leaf_passed ? 0 : 1;
     rejected_probe_count += has_probe_passed ? 0 : 1;
-    if (has_key_passed && has_leaf_passed && has_probe_passed) continue;
+    if (has_key_passed && has_orbit_passed && has_leaf_passed && has_probe_passed) continue;
     ++rejected_count;
     ASSERT_FALSE(find_first_contact(solar_system, query, other)) << iteration;
   }
   EXPECT_GT(rejected_count, 1000);
+  EXPECT_GT(rejected_orbit_count, 1000);
   EXPECT_GT(rejected_leaf_count, 1000);
   EXPECT_GT(rejected_probe_count, 1000);
 }
