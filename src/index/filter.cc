@@ -209,10 +209,10 @@ HWY_INLINE Mask filter_by_phase(const Keys& keys, const Probes& probes) {
 
   // Crossing traffic also has to come close along the tangents of the two directions, from which
   // each deviates by at most half the square of the angle that it turns.
-  const Vectors velocity = subtract_scaled(
-      subtract_scaled(cross(angular_velocity, direction), second_axis,
-                      mean.rate_rad_s * longitude_cos),
-      first_axis, Neg(mean.rate_rad_s * longitude_sin));
+  const Vectors velocity =
+      subtract_scaled(subtract_scaled(cross(angular_velocity, direction), second_axis,
+                                      mean.rate_rad_s * longitude_cos),
+                      first_axis, Neg(mean.rate_rad_s * longitude_sin));
   const Floats approach_s = dot(offset, velocity) / Max(dot(velocity, velocity), broadcast(1e-35F));
   const Vectors closest =
       subtract_scaled(offset, velocity, Min(Max(approach_s, Neg(half_duration)), half_duration));
