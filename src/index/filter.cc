@@ -242,14 +242,30 @@ HWY_INLINE LaneMask get_mask_bits(Mask mask) {
   return bits[0] | bits[1] << 8;
 }
 
+// For each mask of 8 lanes, the lanes that are set.
+constexpr auto kSetLanes = [] {
+  std::array<std::array<uint8_t, 8>, 256> table{};
+  for (size_t mask = 0; mask < table.size(); ++mask) {
+    for (size_t bits = mask, count = 0; bits != 0; bits &= bits - 1)
+      table[mask][count++] = std::countr_zero(bits);
+  }
+  return table;
+}();
+
 // Appends `first_index` plus each lane of `mask`, and returns the new end. It overwrites up to a
-// whole vector, and has no branch.
+// whole vector, and has no branch. Highway's Compress() copies its table to the stack on each call
+// with AVX2.
 HWY_INLINE uint32_t* append_indexes(Mask mask, size_t first_index, uint32_t* output) {
-  const simd::RebindToUnsigned<FloatTag> tag;
-  const auto indexes = Iota(tag, 0) + Set(tag, static_cast<uint32_t>(first_index));
-  // Some processors compress into memory much more slowly than into a register.
-  StoreU(Compress(indexes, RebindMask(tag, mask)), tag, output);
-  return output + CountTrue(FloatTag(), mask);
+  const simd::CappedTag<uint32_t, 8> tag;
+  const LaneMask bits = get_mask_bits(mask);
+  for (size_t lane = 0; lane < Lanes(FloatTag()); lane += 8) {
+    const uint8_t byte = bits >> lane;
+    const auto lanes = LoadU(simd::Rebind<uint8_t, decltype(tag)>(), kSetLanes[byte].data());
+    StoreU(PromoteTo(tag, lanes) + Set(tag, static_cast<uint32_t>(first_index + lane)), tag,
+           output);
+    output += std::popcount(byte);
+  }
+  return output;
 }
 
 enum class Stage { kSurfacePosition, kAzimuth, kPlane, kRadius, kPhase };
