@@ -35,6 +35,7 @@ void ClientSession::send_request(v1::Request request, ReplyHandler on_reply) {
   auto handler = [this, request, removal,
                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     count_outcome(request, reply);
+    if (World::is_coasting_update(request)) check_coasting_reply(reply);
     if (request.operator_request().change_settings().settings().has_max_payload_bytes()) {
       size_limit_timer_.start(1s);
     }
@@ -73,6 +74,12 @@ void ClientSession::reset_size_limits() {
   send_request(make_request(request), [this](const v1::Reply& reply) {
     if (reply.has_error() && !client_.is_closed()) size_limit_timer_.start(1s);
   });
+}
+
+void ClientSession::check_coasting_reply(const v1::Reply& reply) {
+  if (!reply.has_error()) ++context_.result.counts["client.coasting_update"];
+  if (reply.error().code() == v1::UNREACHABLE || reply.error().code() == v1::CRASHED)
+    context_.add_failure("a coasting update was refused: " + reply.error().ShortDebugString());
 }
 
 void ClientSession::count_outcome(const v1::Request& request, const v1::Reply& reply) {

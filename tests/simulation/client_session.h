@@ -32,6 +32,7 @@ class ClientSession final : private ClientListener {
 
   // Lowered size limits refuse nearly every write, so they last only a second.
   void reset_size_limits();
+  void check_coasting_reply(const v1::Reply& reply);
   void count_outcome(const v1::Request& request, const v1::Reply& reply);
   void record_success(const v1::Request& request, const v1::Reply& reply);
 

@@ -92,7 +92,14 @@ v1::Request generate_update(const RequestSource& source) {
   if (source.session.get_piloted_vessels().empty() && source.random.generate_bool(0.9)) {
     return generate_launch(source);
   }
-  return make_request(make_state_write<v1::Update>(source, choose_piloted_vessel(source)));
+  const Vessel& vessel = choose_piloted_vessel(source);
+  // Random states are rarely within a low acceleration limit.
+  if (source.config.cluster.settings.max_acceleration_m_s2() > 0 &&
+      source.random.generate_bool(0.5)) {
+    if (const auto update = source.world.generate_coasting_update(vessel, generate_stamp(source)))
+      return make_request(*update);
+  }
+  return make_request(make_state_write<v1::Update>(source, vessel));
 }
 
 v1::Request generate_separate(const RequestSource& source) {

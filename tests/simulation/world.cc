@@ -4,10 +4,13 @@
 #include "model/version.h"
 #include "orbit/elements.h"
 #include "orbit/frames.h"
+#include "orbit/trajectory.h"
 #include "simulation/random_choice.h"
 
 namespace subspace {
 namespace {
+
+constexpr std::string_view kCoastingPayload = "coasting";
 
 Vector3 generate_vector(SeededRandom& random, double max_component) {
   const auto generate = [&] { return (2 * random.generate_fraction() - 1) * max_component; };
@@ -74,10 +77,19 @@ void World::record_version(const v1::VesselVersion& version) {
   vessel.site_index = find_site(version.state().motion());
   vessel.is_removed = version.write_kind() == v1::WRITE_KIND_REMOVE;
   if (version.has_attributes()) vessel.attributes = version.attributes();
+  // An update other than a plan update has no legs.
+  if (version.write_kind() == v1::WRITE_KIND_UPDATE ||
+      (version.has_attributes() && !version.attributes().has_flight_plan())) {
+    vessel.motion = decode_version(version).motion;
+    vessel.motion_sequence = version.sequence();
+  }
 }
 
-void World::record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel) {
+void World::record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel,
+                              std::optional<UniverseTime> stamp) {
   v1::VesselVersion version;
+  version.set_write_kind(v1::WRITE_KIND_LAUNCH);
+  version.set_stamp(stamp.value_or(UniverseTime()).value);
   version.set_vessel_id(id.value);
   version.set_sequence(1);
   *version.mutable_state() = vessel.state();
@@ -85,6 +97,9 @@ void World::record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& 
   attributes.set_owner_id(owner.value);
   attributes.set_kind(vessel.kind());
   *attributes.mutable_offers() = vessel.offers();
+  // The SDK may have attached a plan to a request without one.
+  if (!stamp || !vessel.has_flight_plan() || !vessel.flight_plan().legs().empty())
+    *attributes.mutable_flight_plan() = vessel.flight_plan();
   record_version(version);
 }
 
@@ -96,7 +111,10 @@ void World::record_vendor_offers(VesselId id,
 void World::record_write(const v1::Request& request, const v1::WriteResult& result,
                          PlayerId actor) {
   const VesselId id(request.has_update() ? request.update().vessel_id() : result.vessel_id());
-  if (request.has_launch()) return record_new_vessel(id, actor, request.launch().vessel());
+  if (request.has_launch()) {
+    const v1::Launch& launch = request.launch();
+    return record_new_vessel(id, actor, launch.vessel(), UniverseTime(launch.stamp()));
+  }
   if (request.has_separate()) return record_new_vessel(id, actor, request.separate().part());
   if (request.has_split() && !vessels_.contains(id)) {
     Vessel& part = find_or_add_vessel(id);
@@ -112,6 +130,11 @@ void World::record_write(const v1::Request& request, const v1::WriteResult& resu
   if (!vessels_.contains(id) || result.sequence() <= vessels_[id].sequence) return;
   Vessel& vessel = vessels_[id];
   vessel.sequence = result.sequence();
+  if (const v1::Update& update = request.update();
+      update.has_flight_plan() && update.flight_plan().legs().empty()) {
+    vessel.motion = decode_motion(update.state().motion(), UniverseTime(update.stamp()));
+    vessel.motion_sequence = result.sequence();
+  }
   vessel.is_removed = request.has_remove() || request.has_merge();
   if (request.has_dock()) vessel.attributes.set_host_id(request.dock().host_id());
   if (request.has_undock() || request.has_detach()) vessel.attributes.clear_host_id();
@@ -201,6 +224,31 @@ v1::VesselState World::generate_state(size_t site_index, UniverseTime stamp) {
   if (!payload.empty()) payload[random_.generate_below(payload.size())] = 'q';
   state.set_payload(payload);
   return state;
+}
+
+std::optional<v1::Update> World::generate_coasting_update(const Vessel& vessel,
+                                                          UniverseTime stamp) {
+  const SolarSystem& system = SolarSystem::get_built_in();
+  Motion motion = vessel.motion;
+  if (vessel.sequence == 0 || vessel.motion_sequence != vessel.sequence || stamp < motion.epoch ||
+      stamp >= predict_trajectory_end(system, motion).time) {
+    return std::nullopt;
+  }
+  if (!motion.is_landed)
+    motion = make_motion(motion.body, stamp, propagate_without_thrust(system, motion, stamp));
+  v1::Update update;
+  update.set_vessel_id(vessel.id.value);
+  update.set_expected_sequence(vessel.sequence);
+  update.set_stamp(stamp.value);
+  *update.mutable_state() = make_vessel_state(motion);
+  update.mutable_state()->set_attitude(random_.generate_bits());
+  update.mutable_state()->set_payload(std::string(kCoastingPayload));
+  update.mutable_flight_plan();
+  return update;
+}
+
+bool World::is_coasting_update(const v1::Request& request) {
+  return request.update().state().payload() == kCoastingPayload;
 }
 
 v1::FlightPlan World::generate_flight_plan(size_t site_index, UniverseTime stamp) {

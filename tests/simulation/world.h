@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "orbit/motion.h"
@@ -24,6 +25,9 @@ class World {
     size_t site_index = 0;
     bool is_removed = false;
     v1::VesselAttributes attributes;
+    // That of the version with `motion_sequence`, unless that has a flight plan.
+    Motion motion;
+    uint64_t motion_sequence = 0;
   };
   struct Removal {
     VesselId vessel;
@@ -35,7 +39,8 @@ class World {
   World(const RunConfig& config, SeededRandom& random);
 
   void record_version(const v1::VesselVersion& version);
-  void record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel);
+  void record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel,
+                         std::optional<UniverseTime> stamp = std::nullopt);
   void record_vendor_offers(VesselId id,
                             const google::protobuf::RepeatedPtrField<v1::Offer>& offers);
   void record_write(const v1::Request& request, const v1::WriteResult& result, PlayerId actor);
@@ -67,6 +72,10 @@ class World {
   v1::Focus generate_focus();
   // Usually within docking range of the site; sometimes far off, burning, falling or escaping.
   v1::VesselState generate_state(size_t site_index, UniverseTime stamp);
+  // Continues the vessel's latest version without thrust, so no authority rule may refuse it.
+  // Empty if that version's motion is unknown, or has ended by `stamp`.
+  std::optional<v1::Update> generate_coasting_update(const Vessel& vessel, UniverseTime stamp);
+  static bool is_coasting_update(const v1::Request& request);
   // Sometimes leaves the plan of `write` to the SDK.
   void add_flight_plan(size_t site_index, UniverseTime stamp, auto& write) {
     if (random_.generate_bool(plan_probability_)) {
