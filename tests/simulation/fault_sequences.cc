@@ -52,17 +52,16 @@ void FaultInjector::roll_back_majority(NodeId node) {
   });
 }
 
-// Two replicas of one shard pause for long enough that gateways exclude it. With more than three
-// data nodes, other shards keep their quorum.
+// Enough replicas of one shard pause that it has no quorum. With more than three data nodes, other
+// shards keep theirs, and gateways exclude this one.
 void FaultInjector::stop_shard(NodeId /*node*/) {
   const internal::Topology& topology = supervisor_.get_newest_topology();
   const NodeIdList& holders =
       topology.placements(static_cast<int>(random_.generate_below(topology.placements_size())))
           .nodes();
-  if (count_data_nodes(topology) <= 3 || holders.size() < 3) return;
   context_.simulation.count_fault("shard_stopped");
   const Duration duration = random_.generate_duration({4s, 12s});
-  for (const int index : {0, 1}) {
+  for (int index = 0; index < (holders.size() + 1) / 2; ++index) {
     SimulatedMachine& machine = get_machine(NodeId(holders[index]));
     if (!machine.is_running() || machine.get_loop().is_paused()) continue;
     machine.pause_process();
