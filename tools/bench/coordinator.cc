@@ -351,10 +351,8 @@ class Coordinator {
           second == plan_.scenario.duration_s ||
           std::ranges::count(shared_.get_segments(), second, &Segment::start_s) > 0;
       // A link that closes counts until its last sample.
-      if (is_bound || second % kPeerTrafficIntervalS == 0) {
-        SUBSPACE_ASSIGN_OR_RETURN(result_.samples.back().peer_traffic,
-                                  sampler_->sample_peer_traffic());
-      }
+      if (is_bound || second % kPeerTrafficIntervalS == 0)
+        SUBSPACE_RETURN_IF_ERROR(sampler_->sample_peer_traffic(result_.samples.back()));
       if (is_bound) continue;
       // The report reads them only at the bounds of segments, and they are most of a sample's size.
       result_.samples.back().server.threads.clear();

@@ -95,6 +95,8 @@ void ManagedCluster::refresh_footprint() {
     const auto address = parse_address(nodes_->get_directory().get_node(node).peer_address());
     footprint_.peer_ports.push_back(address.value().port);
   }
+  footprint_.inter_machine_ports =
+      nodes_per_machine_ == 1 ? footprint_.peer_ports : inter_machine_proxy_ports_;
 }
 
 Status ManagedCluster::check_processes() {
@@ -209,13 +211,14 @@ LocalNodeOptions ManagedCluster::make_node_options(size_t node_index) const {
 }
 
 Status ManagedCluster::add_proxy_routes(NodeId node, bool includes_own_machine) {
-  const std::vector<NodeId> direct_peers =
-      includes_own_machine ? std::vector{node} : list_machine_nodes(node);
+  const std::vector<NodeId> machine_nodes = list_machine_nodes(node);
   for (const NodeId peer : nodes_->list_nodes()) {
-    if (std::ranges::count(direct_peers, peer) > 0) continue;
+    const bool shares_machine = std::ranges::count(machine_nodes, peer) > 0;
+    if (peer == node || (shares_machine && !includes_own_machine)) continue;
     const std::string& address = nodes_->get_directory().get_node(peer).peer_address();
-    SUBSPACE_ASSIGN_OR_RETURN(nodes_->get_node_options(node).peer_address_overrides[peer],
-                              proxy_->add_route({node, peer}, address));
+    std::string& route = nodes_->get_node_options(node).peer_address_overrides[peer];
+    SUBSPACE_ASSIGN_OR_RETURN(route, proxy_->add_route({node, peer}, address));
+    if (!shares_machine) inter_machine_proxy_ports_.push_back(parse_address(route).value().port);
   }
   return absl::OkStatus();
 }

@@ -20,6 +20,8 @@ class ManagedCluster {
     std::vector<MonitoredProcess> processes;
     std::vector<std::filesystem::path> data_directories;
     std::vector<uint16_t> peer_ports;
+    // The listeners of all links between machines, and of no others. Empty if there are none such.
+    std::vector<uint16_t> inter_machine_ports;
   };
 
   // Peer links go through a proxy only if `scenario` needs one.
@@ -68,6 +70,7 @@ class ManagedCluster {
   std::map<NodeId, LinkConditions> link_conditions_;
   std::unique_ptr<SlowDisks> slow_disks_;
   std::unique_ptr<PeerProxy> proxy_;
+  std::vector<uint16_t> inter_machine_proxy_ports_;
   std::unique_ptr<LocalCluster> nodes_;
   mutable std::mutex footprint_mutex_;
   Footprint footprint_;

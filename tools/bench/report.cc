@@ -72,9 +72,14 @@ Json describe_peer_traffic(std::span<const Sample> samples) {
   const Traffic& first = samples.front().peer_traffic;
   const Traffic& last = samples.back().peer_traffic;
   const double elapsed_s = (samples.back().time - samples.front().time) / kSecond;
-  return {{"peer_ip_bytes_per_second", compute_ratio(last.bytes - first.bytes, elapsed_s)},
-          {"peer_packets_per_second",
-           compute_ratio(last.packet_count - first.packet_count, elapsed_s)}};
+  Json traffic{{"peer_ip_bytes_per_second", compute_ratio(last.bytes - first.bytes, elapsed_s)},
+               {"peer_packets_per_second",
+                compute_ratio(last.packet_count - first.packet_count, elapsed_s)}};
+  if (const uint64_t bytes = samples.back().inter_machine_traffic.bytes) {
+    traffic["inter_machine_ip_bytes_per_second"] =
+        compute_ratio(bytes - samples.front().inter_machine_traffic.bytes, elapsed_s);
+  }
+  return traffic;
 }
 
 // It is not rounded, so zero means never.

@@ -25,6 +25,8 @@ struct Sample {
   uint64_t disk_bytes_per_replica = 0;
   double steal_time_s = 0;
   Traffic peer_traffic;
+  // The part of it between different machines. Zero if it is unknown.
+  Traffic inter_machine_traffic;
   EnumArray<Wait, uint64_t> wait_counts{};
   EnumArray<Wait, uint64_t> late_counts{};
   // Since the previous sample.

@@ -9,10 +9,15 @@ constexpr size_t kReplicaCount = 3;
 
 }  // namespace
 
-StatusOr<Traffic> Sampler::sample_peer_traffic() {
-  if (cluster_ == nullptr) return Traffic();
-  const auto [processes, directories, peer_ports] = cluster_->get_footprint();
-  return peer_monitor_.sample_traffic(peer_ports);
+Status Sampler::sample_peer_traffic(Sample& sample) {
+  if (cluster_ == nullptr) return absl::OkStatus();
+  const ManagedCluster::Footprint footprint = cluster_->get_footprint();
+  std::vector<uint16_t> ports = footprint.peer_ports;
+  std::ranges::copy(footprint.inter_machine_ports, std::back_inserter(ports));
+  SUBSPACE_RETURN_IF_ERROR(peer_monitor_.sample_traffic(ports).status());
+  sample.peer_traffic = peer_monitor_.get_traffic(footprint.peer_ports);
+  sample.inter_machine_traffic = peer_monitor_.get_traffic(footprint.inter_machine_ports);
+  return absl::OkStatus();
 }
 
 Sample Sampler::take_sample() {
@@ -36,8 +41,9 @@ Sample Sampler::take_sample() {
   if (cluster_ == nullptr) {
     sample.server = server_monitor_.sample_usage(external_nodes_);
   } else {
-    const auto [processes, directories, peer_ports] = cluster_->get_footprint();
-    sample.server = server_monitor_.sample_usage(processes);
+    const ManagedCluster::Footprint footprint = cluster_->get_footprint();
+    const auto& directories = footprint.data_directories;
+    sample.server = server_monitor_.sample_usage(footprint.processes);
     for (const auto& directory : directories) {
       sample.disk_bytes_per_replica +=
           measure_disk_bytes(directory) / std::min(kReplicaCount, directories.size());

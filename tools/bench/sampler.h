@@ -18,10 +18,10 @@ class Sampler {
         workers_(workers),
         shared_(shared) {}
 
-  // Leaves `peer_traffic` empty.
+  // Leaves the traffic between nodes empty.
   Sample take_sample();
   // Walks all sockets of the machine, which stalls a worker for about 30 ms at full size.
-  StatusOr<Traffic> sample_peer_traffic();
+  Status sample_peer_traffic(Sample& sample);
   // Call it several times between samples. It estimates the time that threads wait for the disk.
   void poll_thread_states() { server_monitor_.poll_thread_states(); }
 

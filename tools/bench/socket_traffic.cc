@@ -7,6 +7,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <string>
@@ -85,8 +86,15 @@ Traffic read_received_tcp_traffic(int descriptor) {
 
 StatusOr<Traffic> ListenerMonitor::sample_traffic(const std::vector<uint16_t>& listener_ports) {
   SUBSPACE_RETURN_IF_ERROR(read_sockets(listener_ports));
+  return get_traffic(listener_ports);
+}
+
+Traffic ListenerMonitor::get_traffic(const std::vector<uint16_t>& listener_ports) const {
   Traffic total;
-  for (const auto& [cookie, traffic] : traffic_by_socket_cookie_) total = total + traffic;
+  for (const auto& [cookie, socket] : sockets_by_cookie_) {
+    if (std::ranges::count(listener_ports, socket.listener_port) != 0)
+      total = total + socket.traffic;
+  }
   return total;
 }
 
@@ -109,7 +117,8 @@ Status ListenerMonitor::read_sockets(const std::vector<uint16_t>& listener_ports
       }
       auto& socket = *static_cast<inet_diag_msg*>(NLMSG_DATA(message));
       const uint64_t cookie = uint64_t{socket.id.idiag_cookie[1]} << 32 | socket.id.idiag_cookie[0];
-      traffic_by_socket_cookie_[cookie] = decode_socket_traffic(socket, message->nlmsg_len);
+      sockets_by_cookie_[cookie] = {ntohs(socket.id.idiag_sport),
+                                    decode_socket_traffic(socket, message->nlmsg_len)};
     }
   }
 }

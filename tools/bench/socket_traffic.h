@@ -26,11 +26,18 @@ class ListenerMonitor {
  public:
   // Includes the connections that have ended, as of their last sample.
   StatusOr<Traffic> sample_traffic(const std::vector<uint16_t>& listener_ports);
+  // The part of the last sample that these listeners have accepted.
+  Traffic get_traffic(const std::vector<uint16_t>& listener_ports) const;
 
  private:
+  struct Socket {
+    uint16_t listener_port = 0;
+    Traffic traffic;
+  };
+
   Status read_sockets(const std::vector<uint16_t>& listener_ports);
 
-  std::map<uint64_t, Traffic> traffic_by_socket_cookie_;
+  std::map<uint64_t, Socket> sockets_by_cookie_;
 };
 
 }  // namespace subspace::bench

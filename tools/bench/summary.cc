@@ -162,6 +162,10 @@ std::string format_summary(const Json& report) {
                         get_number(server, "peer_ip_bytes_per_second") / 1e6,
                         get_number(server, "peer_packets_per_second"));
   }
+  if (const Json& server = report["server"]; server.contains("inter_machine_ip_bytes_per_second")) {
+    text += fmt::format("Between machines or zones: {:.2f} MB/s\n",
+                        get_number(server, "inter_machine_ip_bytes_per_second") / 1e6);
+  }
   if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
   for (const Json& fault : report["faults"]) text += format_fault(fault);
   text += format_return_table(report["faults"]);
