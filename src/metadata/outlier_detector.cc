@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "common/log.h"
@@ -30,6 +31,8 @@ constexpr int kMaxRecoveryDoublings = 5;
 constexpr Duration kRelapseWindow = 10min;
 // If another node sheds its load too, the rest could not carry that of both.
 constexpr Duration kRecoveryTimeBesideSlowPeer = 1s;
+// At the end of the recovery time. A CPU quota delays nothing on an idle node.
+constexpr Duration kLoadTestDuration = 2s;
 
 struct Outlier {
   const Limit& limit;
@@ -58,6 +61,7 @@ std::optional<Outlier> find_outlier(const NodeDelays& local, Duration busy_delay
 
 void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
                                  std::span<const NodeDelays> peers, bool is_peer_slow) {
+  const bool was_under_test = std::exchange(needs_load_test_, false);
   // A single peer could not carry the players of two more nodes, but may keep their leaderships.
   if (peers.size() < 2 && slow_resource_ != SlowResource::kDisk) peers = {};
   const std::optional<Outlier> outlier = find_outlier(local, busy_delay, peers, /*sensitivity=*/1);
@@ -91,11 +95,15 @@ void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
       is_peer_slow && verdict_count_ == 1
           ? kRecoveryTimeBesideSlowPeer
           : kRecoveryTime * (1 << std::min(verdict_count_ - 1, kMaxRecoveryDoublings));
-  if (healthy_duration_ < recovery_time ||
-      find_outlier(local, busy_delay, peers, /*sensitivity=*/2))
-    return;
-  slow_resource_ = SlowResource::kNone;
-  reason_.clear();
+  if (healthy_duration_ < recovery_time) {
+    needs_load_test_ = slow_resource_ == SlowResource::kCpu &&
+                       healthy_duration_ + kLoadTestDuration >= recovery_time;
+  } else if (!find_outlier(local, busy_delay, peers, /*sensitivity=*/2)) {
+    slow_resource_ = SlowResource::kNone;
+    reason_.clear();
+  } else if (was_under_test) {
+    healthy_duration_ = {};
+  }
 }
 
 }  // namespace subspace

@@ -37,6 +37,8 @@ class OutlierDetector {
   SlowResource get_slow_resource() const { return slow_resource_; }
   // Empty unless the node is slow.
   const std::string& get_reason() const { return reason_; }
+  // Whether the CPUs should be loaded until the next sample, to prove that they have recovered.
+  bool needs_load_test() const { return needs_load_test_; }
 
  private:
   SlowResource slow_resource_ = SlowResource::kNone;
@@ -47,6 +49,7 @@ class OutlierDetector {
   Duration healthy_duration_{};
   // The verdicts since the node was last healthy for long.
   int verdict_count_ = 0;
+  bool needs_load_test_ = false;
 };
 
 }  // namespace subspace

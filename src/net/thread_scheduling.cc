@@ -72,4 +72,10 @@ void lower_thread_priority() {
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
 }
 
+void spin_at_idle_priority(MonotonicTime end_time) {
+  const sched_param parameters{};
+  ::sched_setscheduler(0, SCHED_IDLE, &parameters);
+  while (std::chrono::steady_clock::now() < end_time) continue;
+}
+
 }  // namespace subspace

@@ -20,5 +20,8 @@ void set_affinity_of_other_threads(std::span<const int> cpus);
 void set_thread_time_slice(Duration time_slice);
 // For background work, which at a loop's priority takes half of that loop's CPU.
 void lower_thread_priority();
+// Uses only CPU time that no other thread wants, but counts toward a CPU quota. The thread keeps
+// that priority.
+void spin_at_idle_priority(MonotonicTime end_time);
 
 }  // namespace subspace

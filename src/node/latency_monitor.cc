@@ -192,6 +192,8 @@ void LatencyMonitor::take_sample(MonotonicTime now) {
   if (!has_warmed_up(now)) return;
   detector_.add_sample(delays_, combine_loop_delays(std::move(busy_delays)), peer_delays,
                        is_peer_slow);
+  if (detector_.needs_load_test() && node_.generate_cpu_load)
+    node_.generate_cpu_load(OutlierDetector::kSampleInterval);
   const SlowResource resource = detector_.get_slow_resource();
   if (resource == node_.router.get_slow_resource(node_.id)) return;
   if (resource == SlowResource::kNone) {

@@ -35,6 +35,8 @@ struct NodeDependencies {
   ObjectStore* object_store = nullptr;
   // Changes with every job of a background queue of `loop`, and stands still while one is blocked.
   Callback<uint64_t(BackgroundQueue)> get_finished_job_count;
+  // Optional. Returns at once, and keeps half of the node's CPUs busy for that long.
+  Callback<void(Duration)> generate_cpu_load;
   // Loops on other threads, which run only between Node::open() and the node's destruction. Work
   // that has none runs on the main loop.
   std::vector<EventLoop*> scene_loops;

@@ -15,6 +15,7 @@
 #include "net/datagram_network.h"
 #include "net/descriptor_limit.h"
 #include "net/epoll_loop.h"
+#include "net/thread_pool.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
 #include "node/loop_layout.h"
@@ -241,6 +242,7 @@ class NodeProcess final : private DescriptorHandler {
     dependencies.get_finished_job_count = [this](BackgroundQueue queue) {
       return loop_.get_finished_job_count(queue);
     };
+    dependencies.generate_cpu_load = std::bind_front(&NodeProcess::generate_cpu_load, this);
     dependencies.get_real_time = [] {
       return std::chrono::floor<Milliseconds>(std::chrono::system_clock::now().time_since_epoch());
     };
@@ -255,6 +257,18 @@ class NodeProcess final : private DescriptorHandler {
       if (!status.ok()) node_->get_context().on_fatal_error(status);
     });
     return absl::OkStatus();
+  }
+
+  void generate_cpu_load(Duration duration) {
+    if (load_thread_count_ == 0) return;
+    if (!load_threads_) load_threads_.emplace("load-test", load_thread_count_);
+    for (size_t index = 0; index < load_thread_count_; ++index) {
+      load_threads_->submit([cpus = cpus_, end_time = loop_.get_time() + duration] {
+        // The main loop may be pinned, and its threads inherit that.
+        set_thread_affinity(cpus).IgnoreError();
+        spin_at_idle_priority(end_time);
+      });
+    }
   }
 
   // Does nothing if the loop has a monitor.
@@ -348,6 +362,7 @@ class NodeProcess final : private DescriptorHandler {
   NodeConfig config_;
   const std::vector<int> cpus_;
   const LoopLayout layout_ = get_loop_layout(config_, cpus_.size());
+  const size_t load_thread_count_ = apply_cpu_quota(cpus_.size()) / 2;
   int startup_check_count_ = 0;
   int ready_check_count_ = 0;
   bool is_shutting_down_ = false;
@@ -365,6 +380,7 @@ class NodeProcess final : private DescriptorHandler {
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
   Timer startup_timer_{loop_, [this] { release_threads_after_startup(); }};
   Timer damaged_file_timer_{loop_, [this] { check_damaged_files(); }};
+  std::optional<ThreadPool> load_threads_;
   std::unique_ptr<Network> peer_network_;
   std::optional<S3Client> object_store_;
   std::optional<KeySetFetcher> key_fetcher_;

@@ -112,6 +112,27 @@ TEST_P(SlowNodeTest, NothingMovesIfAllNodesAreSlow) {
   }
 }
 
+using CpuQuotaTest = SlowNodeTest;
+
+TEST_P(CpuQuotaTest, LoadStaysAwayFromAQuotaThatOnlyLoadReveals) {
+  set_slow(kSlowNode, true);
+  run_updates(8s);
+  bool was_throttled = true;
+  for (Duration time{}; time < 60s; time += 110ms) {
+    const bool is_throttled = get_cluster().is_generating_cpu_load(kSlowNode);
+    if (std::exchange(was_throttled, is_throttled) != is_throttled)
+      set_slow(kSlowNode, is_throttled);
+    ASSERT_LE(run_updates(110ms), 25);
+    ASSERT_EQ(get_router().get_slow_resource(kSlowNode), SlowResource::kCpu);
+  }
+  set_slow(kSlowNode, false);
+  run_updates(11s);
+  EXPECT_EQ(get_router().get_slow_resource(kSlowNode), SlowResource::kNone);
+}
+
+INSTANTIATE_TEST_SUITE_P(DataNodes, CpuQuotaTest,
+                         testing::Values(SlowNodeCase{SlowResource::kCpu, 0}));
+
 INSTANTIATE_TEST_SUITE_P(
     Resources, SlowNodeTest,
     testing::Values(SlowNodeCase{SlowResource::kDisk, 0}, SlowNodeCase{SlowResource::kNetwork, 0},

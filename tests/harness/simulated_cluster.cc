@@ -198,6 +198,9 @@ Status SimulatedCluster::open_node(Member& member) {
   dependencies.get_finished_job_count = [&loop = machine.get_loop()](BackgroundQueue queue) {
     return loop.get_finished_job_count(queue);
   };
+  dependencies.generate_cpu_load = [this, &member](Duration duration) {
+    member.cpu_load_end_time = simulation_.get_time() + duration;
+  };
   // The wall clocks of any two nodes differ by hours.
   dependencies.get_real_time = [this, id = member.record.id()] {
     return std::chrono::floor<Milliseconds>(simulation_.get_time() + 20'000 * kDay + id * 2h);

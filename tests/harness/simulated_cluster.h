@@ -94,6 +94,9 @@ class SimulatedCluster {
   const internal::NodeRecord& get_record(NodeId id) { return get_member(id).record; }
   // What the node's newest process reported before it exited, as the real one does.
   const Status& get_fatal_error(NodeId id) { return get_member(id).fatal_error; }
+  bool is_generating_cpu_load(NodeId id) {
+    return simulation_.get_time() < get_member(id).cpu_load_end_time;
+  }
 
   std::string sign_token(const Identity& identity) const;
   // With the addresses of all nodes and a token.
@@ -115,6 +118,7 @@ class SimulatedCluster {
     bool has_moved = false;
     bool is_ephemeral = false;
     Status fatal_error;
+    Duration cpu_load_end_time{};
     // One for each process so far.
     std::deque<SimulatedObjectStore> object_stores;
     std::unique_ptr<Node> node;

@@ -80,10 +80,25 @@ TEST_F(OutlierDetectorTest, NeedsTwoQuickerPeers) {
 }
 
 TEST_F(OutlierDetectorTest, VerdictEndsOnlyWellBelowTheLimit) {
-  ASSERT_EQ(add_samples(kSlowCpu, 2s), kCpu);
-  EXPECT_EQ(add_samples(make_delays(kCpu, 8ms), 1min), kCpu);
+  ASSERT_EQ(add_samples(make_delays(kDisk, 40ms), 2s), kDisk);
+  EXPECT_EQ(add_samples(make_delays(kDisk, 8ms), 1min), kDisk);
   EXPECT_EQ(add_samples(kHealthy, 500ms), kNone);
   EXPECT_EQ(detector.get_reason(), "");
+}
+
+TEST_F(OutlierDetectorTest, CpuVerdictEndsOnlyAfterALoadTest) {
+  ASSERT_EQ(add_samples(kSlowCpu, 2s), kCpu);
+  for (const NodeDelays& under_load : {make_delays(kCpu, 8ms), make_delays(kCpu, 8ms), kHealthy}) {
+    ASSERT_EQ(add_samples(kHealthy, 7500ms), kCpu);
+    ASSERT_FALSE(detector.needs_load_test());
+    add_samples(kHealthy, 500ms);
+    for (int count = 0; count < 4; ++count) {
+      ASSERT_TRUE(detector.needs_load_test());
+      add_samples(under_load, 500ms);
+    }
+    ASSERT_FALSE(detector.needs_load_test());
+  }
+  EXPECT_EQ(detector.get_slow_resource(), kNone);
 }
 
 TEST_F(OutlierDetectorTest, EachRelapseDoublesTheRecoveryTime) {
