@@ -21,7 +21,7 @@ constexpr int kMaxVisitsPerSample = 50;
 constexpr size_t kMaxPostponedMoveCount = 256;
 // A slow node redirects another player as soon as one has left, so the other nodes set the pace.
 // The handshakes of one window take them less than a client's silence timeout.
-constexpr int kExitWindowSize = 300;
+constexpr int kExitWindowSize = 500;
 // A client on WebSocket or behind a load balancer follows no redirect.
 constexpr Duration kExitTimeout = 1s;
 // A node that is cut off first sends away the players that await an answer. The others follow

@@ -124,7 +124,8 @@ void ClientConnection::announce_settings(const v1::Settings& previous) {
 void ClientConnection::suggest_redirect(std::string_view address) {
   ++context_.statistics.redirect_count;
   append_bytes_field(v1::ServerFrame::kRedirectAddressFieldNumber, address, pending_fields_);
-  schedule_frame(Urgency::kDelivery);
+  // On a node that lacks CPU, deliveries queue for seconds.
+  schedule_frame(Urgency::kImmediate);
 }
 
 void ClientConnection::add_routing_hint(const Affinity& affinity) {

@@ -86,19 +86,28 @@ bool GatewayPool::serves(const Affinity& affinity) const {
 }
 
 std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) const {
-  std::optional<NodeId> standby;
-  double highest_rank = 0;
+  return find_on_other_machine(key, current, kSheddingBound.player_ratio);
+}
+
+std::optional<NodeId> GatewayPool::assign_exit_node(uint64_t key, NodeId current) {
+  return count_arrival(find_on_other_machine(key, current, kLoginBound.player_ratio));
+}
+
+std::optional<NodeId> GatewayPool::find_on_other_machine(uint64_t key, NodeId current,
+                                                         double player_ratio) const {
+  std::optional<NodeId> best;
+  std::pair<bool, double> highest_rank;
   const auto machine = machines_by_node_.find(current);
   for (const Member& member : members_) {
-    const double rank = compute_score(key, member);
+    const std::pair rank(!exceeds_mean(member, player_ratio), compute_score(key, member));
     if (member.is_ready && rank > highest_rank &&
         (machine == machines_by_node_.end() ||
          machines_by_node_.at(member.node) != machine->second)) {
-      standby = member.node;
+      best = member.node;
       highest_rank = rank;
     }
   }
-  return standby;
+  return best;
 }
 
 std::optional<NodeId> GatewayPool::find_node(const Affinity& affinity) const {
@@ -109,7 +118,10 @@ std::optional<NodeId> GatewayPool::find_node(const Affinity& affinity) const {
 }
 
 std::optional<NodeId> GatewayPool::assign_node(const Affinity& affinity) {
-  const std::optional<NodeId> node = find_node(affinity);
+  return count_arrival(find_node(affinity));
+}
+
+std::optional<NodeId> GatewayPool::count_arrival(std::optional<NodeId> node) {
   if (!node) return std::nullopt;
   ++std::ranges::lower_bound(members_, *node, {}, &Member::node)->player_count;
   ++player_count_;

@@ -41,8 +41,11 @@ class GatewayPool {
   // Otherwise it serves its share of the sites.
   bool serves(const Affinity& affinity) const;
 
-  // For a player who loses `current`: a ready member on another machine, or else nothing.
+  // For a player who loses `current`: a ready member on another machine, or else nothing. Members
+  // with far more than the mean of players come last.
   std::optional<NodeId> find_standby(uint64_t key, NodeId current) const;
+  // The same for a player who leaves now, within the bound of a login, and counted as one.
+  std::optional<NodeId> assign_exit_node(uint64_t key, NodeId current);
 
   // Empty if no member can take the player.
   std::optional<NodeId> find_node(const Affinity& affinity) const;
@@ -66,6 +69,9 @@ class GatewayPool {
   static constexpr Bound kSheddingBound{.player_ratio = 1.15, .pressure = 0.7};
 
   void update_totals();
+  std::optional<NodeId> count_arrival(std::optional<NodeId> node);
+  std::optional<NodeId> find_on_other_machine(uint64_t key, NodeId current,
+                                              double player_ratio) const;
   const Member* find_member(NodeId node) const;
   bool is_active(const Member& member, const Affinity& affinity) const;
   bool exceeds_mean(const Member& member, double player_ratio) const;

@@ -11,6 +11,11 @@ namespace {
 // Of all gateways together, at one node. A move costs that node about 1.5 ms.
 constexpr Duration kMinArrivalInterval = 12ms;
 
+uint64_t get_standby_key(const RedirectPolicy::Player& player) {
+  const bool has_crew = player.affinity && !player.affinity->is_in_crowd;
+  return (has_crew ? *player.affinity : compute_affinity(player.id)).crew_key;
+}
+
 }  // namespace
 
 void RedirectPolicy::set_topology(const internal::Topology& topology) {
@@ -38,13 +43,13 @@ std::string_view RedirectPolicy::choose_login_address(const Player& player) {
 
 std::string_view RedirectPolicy::choose_standby_address(const Player& player) const {
   if (!pool_.serves_all_players()) return {};
-  const bool has_crew = player.affinity && !player.affinity->is_in_crowd;
-  const Affinity affinity = has_crew ? *player.affinity : compute_affinity(player.id);
-  return get_address(pool_.find_standby(affinity.crew_key, local_node_));
+  return get_address(pool_.find_standby(get_standby_key(player), local_node_));
 }
 
 std::string_view RedirectPolicy::choose_exit_address(const Player& player) {
-  std::string_view address = choose_standby_address(player);
+  std::string_view address;
+  if (pool_.serves_all_players())
+    address = get_address(pool_.assign_exit_node(get_standby_key(player), local_node_));
   if (address.empty()) address = choose_login_address(player);
   if (!address.empty() || context_.addresses.empty()) return address;
   std::vector<std::string_view> addresses(context_.addresses.begin(), context_.addresses.end());

@@ -99,6 +99,20 @@ TEST_F(Pool, SpreadsStandbysOverTheOtherMachines) {
   for (const NodeId node : nodes) EXPECT_NE((node.value - kFirstGateway) % 4, 0);
 }
 
+TEST_F(Pool, PlayersOfALostMachineFillTheEmptierMachineFirst) {
+  create_pool(3, 3, 30'000, /*machine_count=*/3);
+  const NodeId current(kFirstGateway), emptier(kFirstGateway + 2);
+  set_load(emptier, 2'000, 0);
+  for (uint64_t key = 0; key < 100; ++key) EXPECT_EQ(pool_.find_standby(key, current), emptier);
+
+  loads_.mutable_gateways()->DeleteSubrange(0, 1);
+  pool_.set_loads(loads_);
+  int count = 2'000;
+  for (uint64_t key = 0; key < 30'000; ++key)
+    count += int{pool_.assign_exit_node(key, current) == emptier};
+  EXPECT_NEAR(count, 31'000, 1'300);
+}
+
 TEST_F(Pool, MovesCrowdsOnlyAwayFromPressure) {
   create_pool(3, 4, 1000);
   Affinity crowd = make_site(1);
