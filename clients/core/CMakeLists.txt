@@ -25,7 +25,7 @@ add_custom_command(OUTPUT ${message_sources} ${message_headers}
 # The same files as in the C++ SDK. Here they get portable/ in place of libprotobuf and absl::Status.
 set(shared_sources
   clients/cpp/client/client.cc clients/cpp/client/cluster_link.cc
-  clients/cpp/client/definition_cache.cc
+  clients/cpp/client/connection_race.cc clients/cpp/client/definition_cache.cc
   clients/cpp/client/difference_base.cc
   clients/cpp/client/difference_decoder.cc clients/cpp/client/failover_policy.cc
   clients/cpp/client/flight_planning.cc

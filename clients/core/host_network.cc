@@ -59,6 +59,7 @@ void HostNetwork::report_open(uint32_t connection_id) {
   for (const std::string& frame : std::exchange(connection->queued_frames, {})) {
     connection->send(frame);
   }
+  connection->handler->on_established();
 }
 
 void HostNetwork::report_progress(uint32_t connection_id) {

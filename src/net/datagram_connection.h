@@ -75,6 +75,7 @@ class DatagramConnection final : public Connection,
   };
 
   void on_frame(std::string_view frame) override;
+  void on_established() override { handler_->on_established(); }
   void on_long_frame(size_t max_bytes) override {
     if (!is_closed_) handler_->on_long_frame(max_bytes);
   }

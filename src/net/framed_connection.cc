@@ -125,8 +125,13 @@ bool FramedConnection::advance_handshake(std::string_view& input) {
   is_handshaking_ = false;
   handshake_timer_.stop();
   if (!is_complete.ok()) stream_->close();
-  if (on_handshake_ &&
+  const bool is_outgoing = !on_handshake_;
+  if (!is_outgoing &&
       !run_callback([&] { std::exchange(on_handshake_, nullptr)(is_complete.status()); })) {
+    return false;
+  }
+  if (is_outgoing && is_complete.ok() && handler_ != nullptr &&
+      !run_callback([&] { handler_->on_established(); })) {
     return false;
   }
   stream_->set_reading_enabled(can_deliver());

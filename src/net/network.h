@@ -24,6 +24,9 @@ class ConnectionHandler {
 
   // `frame` is valid during the call only.
   virtual void on_frame(std::string_view frame) = 0;
+  // The handshake of an outgoing connection has ended. No frame has left before this iteration of
+  // the loop.
+  virtual void on_established() {}
   // A hint that on_frame() follows, for levels 0 to 2 of the pointers that it will load.
   virtual void prefetch_input_state(int /*level*/) const {}
   // Part of a frame has arrived that is longer than kLongFrameBytes, and at most `max_bytes`. It

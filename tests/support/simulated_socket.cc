@@ -249,6 +249,11 @@ void SimulatedSocket::complete_handshake() {
   peer->listener_port_ = listener_port_;
   peer->peer_ = weak_from_this();
   peer_ = peer;
+  if (is_open()) {
+    loop_->post([self = shared_from_this()] {
+      if (self->handler_ && !self->is_discarding_input_) self->handler_->on_established();
+    });
+  }
   peer->loop_->post([handler = listener->second, connection = peer->create_connection()]() mutable {
     if (const auto on_accept = handler.lock()) (*on_accept)(std::move(connection));
   });

@@ -31,6 +31,7 @@ class ImpairedConnection final : public Connection, private ConnectionHandler {
     if (delay == 0s && inbound_.is_empty()) return handler_->on_frame(frame);
     inbound_.push(frame, delay);
   }
+  void on_established() override { handler_->on_established(); }
   void on_stall() override { handler_->on_stall(); }
   void on_close(const Status& reason) override {
     if (inbound_.is_empty()) return handler_->on_close(reason);

@@ -13,6 +13,7 @@ constexpr Duration kStableConnectionAge = 5s;
 // An older token may have expired while no node was reachable, so it is refreshed again.
 constexpr Duration kMaxFreshTokenAge = 10s;
 constexpr Duration kMaxHandshakeAllowance = 8s;
+constexpr size_t kMaxRacingAttemptCount = 4;
 
 bool is_transient(v1::ErrorCode code) {
   return code == v1::UNAVAILABLE || code == v1::OUTCOME_UNKNOWN || code == v1::OVERLOADED ||
@@ -37,7 +38,7 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const ClientOptions&
       return owner_.on_terminal_error(
           make_error(v1::INVALID_ARGUMENT, "ClientOptions.addresses is empty"));
     }
-    start_login(policy_.choose_address(loop_.generate_random()), !options_.follows_redirects);
+    start_login_at_any_node(!options_.follows_redirects);
   });
 }
 
@@ -63,7 +64,12 @@ void ClusterLink::close() {
   reconnect_time_ = kNoDeadline;
 }
 
-void ClusterLink::start_login(const std::string& address, bool declines_redirect) {
+void ClusterLink::start_login_at_any_node(bool declines_redirect) {
+  start_login(policy_.choose_address(loop_.generate_random()), declines_redirect,
+              /*may_race=*/true);
+}
+
+void ClusterLink::start_login(const std::string& address, bool declines_redirect, bool may_race) {
   v1::ClientFrame frame;
   v1::Login& login = *frame.mutable_login();
   login.set_protocol_version(kProtocolVersion);
@@ -83,7 +89,7 @@ void ClusterLink::start_login(const std::string& address, bool declines_redirect
   candidate_.reset();
   candidate_ = std::make_unique<NodeConnection>(loop_, network_, address, ++connection_count_,
                                                 options_, owner);
-  candidate_->send_frame(frame.SerializeAsString());
+  candidate_->send_login(frame.SerializeAsString(), network_, may_race);
   schedule_check();
 }
 
@@ -136,7 +142,7 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
   const bool was_active = &connection == active_.get();
   // During a move the other connection decides: the new login itself ends the old connection.
   const bool is_moving = active_ && candidate_;
-  if (!is_moving) policy_.record_failure(connection.get_address());
+  if (!is_moving) policy_.record_failure(connection.get_last_attempt_address());
   connection.report_close(reason);
   const std::string move_address = was_active || is_token_fresh() ? "" : connection.get_address();
   (was_active ? active_ : candidate_).reset();
@@ -203,7 +209,7 @@ void ClusterLink::check_deadlines(Duration lateness) {
   if (now >= reconnect_time_) {
     // After a failure, a redirect would probably name the node that has just failed.
     const bool accepts_redirect = options_.follows_redirects && last_error_.retry_after_ms() != 0;
-    start_login(policy_.choose_address(loop_.generate_random()), !accepts_redirect);
+    start_login_at_any_node(!accepts_redirect);
   }
   schedule_check();
 }
@@ -212,6 +218,7 @@ void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
   if (connection == nullptr ||
       !connection->confirm_silence(get_silence_timeout(*connection), lateness))
     return;
+  if (can_add_attempt(*connection)) return add_attempt(*connection);
   SUBSPACE_COUNT_PATH("client_abandoned_silent_node");
   policy_.record_timeout();
   on_failure(*connection,
@@ -219,8 +226,23 @@ void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
                         (loop_.get_time() - connection->get_receive_time()) / 1ms));
 }
 
-// The first login interrupts no play, and may be one of thousands that arrive together.
+bool ClusterLink::can_add_attempt(const NodeConnection& connection) const {
+  const size_t count = connection.count_racing_attempts();
+  return count > 0 && count < std::min(kMaxRacingAttemptCount, policy_.count_addresses());
+}
+
+// The silent node may only have a queue of handshakes, so the earlier attempts stay open.
+void ClusterLink::add_attempt(NodeConnection& connection) {
+  SUBSPACE_COUNT_PATH("client_raced_silent_node");
+  if (welcome_time_) policy_.record_timeout();
+  policy_.record_failure(connection.get_last_attempt_address());
+  connection.add_attempt(policy_.choose_address(loop_.generate_random()));
+}
+
+// The first login interrupts no play, and may be one of thousands that arrive together, so it is
+// abandoned late. It knows nothing of a silent node, so it adds an attempt early.
 Duration ClusterLink::get_silence_timeout(const NodeConnection& connection) const {
+  if (!welcome_time_ && can_add_attempt(connection)) return options_.silence_timeout / 2;
   const Duration timeout = policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
   if (&connection == active_.get()) {
     return timeout +

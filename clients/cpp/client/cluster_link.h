@@ -51,7 +51,8 @@ class ClusterLink final : private NodeConnection::Owner {
   void on_failure(NodeConnection& connection, const v1::Error& reason) override;
   void on_stall() override;
 
-  void start_login(const std::string& address, bool declines_redirect);
+  void start_login_at_any_node(bool declines_redirect);
+  void start_login(const std::string& address, bool declines_redirect, bool may_race = false);
   void follow_login_redirect(const std::string& address);
   void recover_from_failure(const v1::Error& reason, Duration connection_age);
   bool is_token_fresh() const;
@@ -59,6 +60,8 @@ class ClusterLink final : private NodeConnection::Owner {
   void refresh_token(std::string move_address = {});
   void check_deadlines(Duration lateness);
   void check_silence(NodeConnection* connection, Duration lateness);
+  bool can_add_attempt(const NodeConnection& connection) const;
+  void add_attempt(NodeConnection& connection);
   Duration get_silence_timeout(const NodeConnection& connection) const;
   void schedule_check();
 

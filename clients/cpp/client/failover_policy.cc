@@ -138,10 +138,12 @@ Duration FailoverPolicy::choose_backoff(const v1::Error& reason, Duration connec
 
 Duration FailoverPolicy::choose_idle_delay(uint64_t random) const {
   const Duration min_delay = options_.idle_reconnection_delay / 3;
-  // After a timeout, the view has been gone for seconds already.
-  const bool is_extended = !standby_address_.empty() && timeout_count_ == 0;
-  const Duration limit =
-      options_.idle_reconnection_delay * (is_extended ? kPoolIdleDelayFactor : 1);
+  Duration limit = options_.idle_reconnection_delay;
+  // The view has been gone throughout a timeout, so that counts toward the delay.
+  if (!standby_address_.empty()) {
+    limit = std::max(
+        limit, limit * kPoolIdleDelayFactor - (timeout_count_ > 0 ? get_silence_timeout() : 0s));
+  }
   return limit - Duration(random % ((limit - min_delay).count() + 1));
 }
 

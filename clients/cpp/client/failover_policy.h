@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -29,6 +30,10 @@ class FailoverPolicy {
   void forget_failures();
 
   const std::vector<std::string>& get_advertised_addresses() const { return advertised_addresses_; }
+  // A lower bound on the number of known nodes.
+  size_t count_addresses() const {
+    return std::max(advertised_addresses_.size(), options_.addresses.size());
+  }
   bool has_recent_failure() const { return failure_count_ > 0; }
   // The standby node after the first failure. Otherwise a random node, preferably one that has not
   // failed and shares no host with one that has. Among those, advertised nodes come first, until

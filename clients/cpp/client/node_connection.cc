@@ -1,5 +1,7 @@
 #include "client/node_connection.h"
 
+#include <functional>
+
 #include "client/frame_parser.h"
 #include "model/protocol.h"
 #include "model/refusal.h"
@@ -27,6 +29,36 @@ NodeConnection::NodeConnection(EventLoop& loop, Network& network, std::string ad
   if (options.accepts_differences && parser_ == nullptr) decoder_.emplace();
   transport_->set_handler(*this, kMaxServerFrameBytes);
   if (observer_ != nullptr) observer_->on_connection_open(number_, address_);
+}
+
+void NodeConnection::send_login(std::string bytes, Network& network, bool may_race) {
+  send_frame(bytes);
+  if (!may_race) return;
+  race_ = std::make_unique<ConnectionRace>(network, std::move(bytes),
+                                           std::bind_front(&NodeConnection::adopt_transport, this));
+}
+
+size_t NodeConnection::count_racing_attempts() const {
+  return race_ != nullptr && received_bytes_ == 0 ? 1 + race_->get_attempt_count() : 0;
+}
+
+const std::string& NodeConnection::get_last_attempt_address() const {
+  return count_racing_attempts() > 1 ? race_->get_last_address() : address_;
+}
+
+void NodeConnection::add_attempt(std::string address) {
+  race_->add_attempt(std::move(address), loop_.get_time());
+  record_progress();
+}
+
+void NodeConnection::adopt_transport(ConnectionRace::Winner winner) {
+  address_ = std::move(winner.address);
+  transport_ = std::move(winner.transport);
+  send_time_ = winner.start_time;
+  transport_->set_handler(*this, kMaxServerFrameBytes);
+  transport_->send(race_->get_first_frame());
+  race_.reset();
+  record_progress();
 }
 
 void NodeConnection::send_frame(std::string_view bytes) {
@@ -94,7 +126,10 @@ void NodeConnection::on_frame(std::string_view bytes) {
   prefetch_input_state(0);
   record_progress();
   // Only the Login has been sent so far.
-  if (!handshake_time_) handshake_time_ = receive_time_ - send_time_;
+  if (!handshake_time_) {
+    handshake_time_ = receive_time_ - send_time_;
+    race_.reset();
+  }
   StackMessage<v1::ServerFrame> storage;
   DecodingBuffer buffer;
   const StatusOr<v1::ServerFrame*> frame = parse_frame(bytes, storage, buffer);

@@ -6,6 +6,7 @@
 
 #include "client/client_listener.h"
 #include "client/client_options.h"
+#include "client/connection_race.h"
 #include "client/deadline_timer.h"
 #include "client/difference_decoder.h"
 #include "net/network.h"
@@ -39,6 +40,15 @@ class NodeConnection final : private ConnectionHandler {
   // For how long the silence timeout had been running when the last frame arrived.
   Duration get_frame_delay() const { return frame_delay_; }
 
+  // Sends the first frame. With `may_race`, add_attempt() is allowed until a node has answered.
+  void send_login(std::string bytes, Network& network, bool may_race);
+  // Zero unless add_attempt() is allowed.
+  size_t count_racing_attempts() const;
+  const std::string& get_last_attempt_address() const;
+  // Connects to `address` too, and restarts the silence timeout. The first transport to be
+  // established is kept.
+  void add_attempt(std::string address);
+
   void send_frame(std::string_view bytes);
   // Tells the observer why the connection is about to be destroyed.
   void report_close(const v1::Error& reason);
@@ -53,11 +63,13 @@ class NodeConnection final : private ConnectionHandler {
  private:
   void on_frame(std::string_view bytes) override;
   void prefetch_input_state(int level) const override;
+  void on_established() override { race_.reset(); }
   void on_stall() override { owner_.on_stall(); }
   void on_close(const Status& reason) override;
   StatusOr<v1::ServerFrame*> parse_frame(std::string_view bytes,
                                          StackMessage<v1::ServerFrame>& storage,
                                          DecodingBuffer& buffer);
+  void adopt_transport(ConnectionRace::Winner winner);
   void record_progress();
   MonotonicTime get_timeout_start() const;
 
@@ -79,6 +91,7 @@ class NodeConnection final : private ConnectionHandler {
   MonotonicTime grace_end_time_;
   int grace_count_ = 0;
   std::optional<Duration> handshake_time_;
+  std::unique_ptr<ConnectionRace> race_;
 };
 
 }  // namespace subspace

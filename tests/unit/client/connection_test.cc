@@ -67,6 +67,47 @@ TEST_F(ClientConnectionTest, ResumesWhenTheNextNodeIsSilentToo) {
   EXPECT_NE(&sessions_.at(1).machine, &sessions_.at(2).machine);
 }
 
+TEST_F(ClientConnectionTest, FirstLoginPassesTwoSilentNodesWithinASecond) {
+  options_.addresses = addresses_;
+  for (const char* host : {"node1", "node2"}) simulation_.get_network().isolate_host(host);
+  for (int count = 0; count < 20; ++count) {
+    create_client();
+    ASSERT_TRUE(simulation_.run_until([this] { return client_->is_connected(); }, 900ms));
+    EXPECT_EQ(client_->get_address(), "node3:1");
+  }
+  EXPECT_EQ(sessions_.size(), 20);
+}
+
+TEST_F(ClientConnectionTest, SlowLinkSendsOneLoginHoweverManyNodesAnswer) {
+  options_.addresses = addresses_;
+  simulation_.get_network().set_frame_faults("client", {.extra_latency = {600ms, 600ms}});
+  connect_client();
+  simulation_.run_for(10s);
+  EXPECT_EQ(sessions_.size(), 2);
+  EXPECT_EQ(std::ranges::count_if(sessions_, [](auto& session) { return !session.frames.empty(); }),
+            1);
+  EXPECT_TRUE(client_->is_connected());
+}
+
+TEST_F(ClientConnectionTest, IdleClientsOfASilentNodeSpreadTheirLoginsUntilFourSeconds) {
+  std::vector<Duration> gaps;
+  for (int count = 0; count < 30; ++count) {
+    connect_client();
+    v1::ServerFrame frame;
+    frame.set_standby_address("node2:1");
+    sessions_.back().send_frame(frame);
+    simulation_.run_for(10ms);
+    const MonotonicTime start_time = get_now();
+    nodes_[0].pause_process();
+    ASSERT_TRUE(simulation_.run_until([this] { return client_->get_address() == "node2:1"; }));
+    nodes_[0].resume_process();
+    gaps.push_back(get_now() - start_time);
+  }
+  EXPECT_LT(std::ranges::min(gaps), 2400ms);
+  EXPECT_GT(std::ranges::max(gaps), 3600ms);
+  EXPECT_LT(std::ranges::max(gaps), 4100ms);
+}
+
 TEST_F(ClientConnectionTest, IdleClientLeavesSilentNodeWithinThreeSeconds) {
   connect_client();
   nodes_[0].cut_power();

@@ -46,6 +46,8 @@ TEST_P(ConnectionTest, DeliversFramesOfEverySizeInBothDirections) {
   ASSERT_TRUE(wait_for_frames(server, expected.size()) && wait_for_frames(client, expected.size()));
   EXPECT_TRUE(server.frames == expected && client.frames == expected);
   EXPECT_EQ(client.connection->get_queued_bytes(), 0);
+  EXPECT_EQ(client.establishment_count, 1);
+  EXPECT_EQ(server.establishment_count, 0);
 }
 
 TEST_P(ConnectionTest, DestructionSendsTheQueueAndReleasesTheSocket) {

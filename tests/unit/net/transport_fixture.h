@@ -31,6 +31,7 @@ struct Endpoint final : ConnectionHandler {
 
   void on_long_frame(size_t max_bytes) override { long_frame_bytes = max_bytes; }
   void on_stall() override { ++stall_count; }
+  void on_established() override { ++establishment_count; }
 
   void on_close(const Status& reason) override {
     EXPECT_FALSE(close_reason.has_value());
@@ -42,6 +43,7 @@ struct Endpoint final : ConnectionHandler {
   std::vector<std::string> frames;
   size_t long_frame_bytes = 0;
   int stall_count = 0;
+  int establishment_count = 0;
   std::optional<Status> close_reason;
 };
 
