@@ -16,6 +16,7 @@ constexpr double kMinPlayersPerMember = 600;
 constexpr double kPlayerCountSlack = 24;
 // With fewer, the loss of a machine would double the load of the other members, or leave none.
 constexpr size_t kMinMachineCount = 3;
+constexpr double kEmptyLoopArrivalWeight = 3;
 
 // A member wins keys in proportion to its loops.
 double compute_score(uint64_t key, const GatewayPool::Member& member) {
@@ -86,20 +87,12 @@ bool GatewayPool::serves(const Affinity& affinity) const {
 }
 
 std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) const {
-  return find_on_other_machine(key, current, kSheddingBound.player_ratio);
-}
-
-std::optional<NodeId> GatewayPool::assign_exit_node(uint64_t key, NodeId current) {
-  return count_arrival(find_on_other_machine(key, current, kLoginBound.player_ratio));
-}
-
-std::optional<NodeId> GatewayPool::find_on_other_machine(uint64_t key, NodeId current,
-                                                         double player_ratio) const {
   std::optional<NodeId> best;
   std::pair<bool, double> highest_rank;
   const auto machine = machines_by_node_.find(current);
   for (const Member& member : members_) {
-    const std::pair rank(!exceeds_mean(member, player_ratio), compute_score(key, member));
+    const std::pair rank(!exceeds_mean(member, kSheddingBound.player_ratio),
+                         compute_score(key, member));
     if (member.is_ready && rank > highest_rank &&
         (machine == machines_by_node_.end() ||
          machines_by_node_.at(member.node) != machine->second)) {
@@ -108,6 +101,19 @@ std::optional<NodeId> GatewayPool::find_on_other_machine(uint64_t key, NodeId cu
     }
   }
   return best;
+}
+
+std::optional<NodeId> GatewayPool::assign_standby(uint64_t key, NodeId current) {
+  return count_arrival(find_standby(key, current));
+}
+
+// A loop's load stays about constant while it fills: it has fewer arrivals as it has more players.
+double GatewayPool::get_arrival_weight(NodeId node) const {
+  const Member* member = find_member(node);
+  if (member == nullptr || player_count_ == 0) return 1;
+  const double fill_ratio = static_cast<double>(member->player_count * ready_loop_count_) /
+                            static_cast<double>(player_count_ * member->loop_count);
+  return member->loop_count * std::lerp(kEmptyLoopArrivalWeight, 1.0, std::min(fill_ratio, 1.0));
 }
 
 std::optional<NodeId> GatewayPool::find_node(const Affinity& affinity) const {

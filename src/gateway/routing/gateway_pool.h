@@ -44,8 +44,10 @@ class GatewayPool {
   // For a player who loses `current`: a ready member on another machine, or else nothing. Members
   // with far more than the mean of players come last.
   std::optional<NodeId> find_standby(uint64_t key, NodeId current) const;
-  // The same for a player who leaves now, within the bound of a login, and counted as one.
-  std::optional<NodeId> assign_exit_node(uint64_t key, NodeId current);
+  // The same for a player who leaves now, whom it counts at that node until the next set_loads().
+  std::optional<NodeId> assign_standby(uint64_t key, NodeId current);
+  // The rate at which `node` may get online players, as a multiple of a full loop's.
+  double get_arrival_weight(NodeId node) const;
 
   // Empty if no member can take the player.
   std::optional<NodeId> find_node(const Affinity& affinity) const;
@@ -70,8 +72,6 @@ class GatewayPool {
 
   void update_totals();
   std::optional<NodeId> count_arrival(std::optional<NodeId> node);
-  std::optional<NodeId> find_on_other_machine(uint64_t key, NodeId current,
-                                              double player_ratio) const;
   const Member* find_member(NodeId node) const;
   bool is_active(const Member& member, const Affinity& affinity) const;
   bool exceeds_mean(const Member& member, double player_ratio) const;

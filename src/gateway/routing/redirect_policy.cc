@@ -8,7 +8,7 @@
 namespace subspace {
 namespace {
 
-// Of all gateways together, at one node. A move costs that node about 1.5 ms.
+// Of all gateways together, at one full loop. A move costs that loop about 1.5 ms.
 constexpr Duration kMinArrivalInterval = 12ms;
 
 uint64_t get_standby_key(const RedirectPolicy::Player& player) {
@@ -49,7 +49,7 @@ std::string_view RedirectPolicy::choose_standby_address(const Player& player) co
 std::string_view RedirectPolicy::choose_exit_address(const Player& player) {
   std::string_view address;
   if (pool_.serves_all_players())
-    address = get_address(pool_.assign_exit_node(get_standby_key(player), local_node_));
+    address = get_address(pool_.assign_standby(get_standby_key(player), local_node_));
   if (address.empty()) address = choose_login_address(player);
   if (!address.empty() || context_.addresses.empty()) return address;
   std::vector<std::string_view> addresses(context_.addresses.begin(), context_.addresses.end());
@@ -67,8 +67,10 @@ std::optional<std::string_view> RedirectPolicy::choose_move_address(const Player
   const MonotonicTime now = context_.loop.get_time();
   MonotonicTime& next_time = next_move_times_[*node];
   if (now < next_time) return std::nullopt;
-  next_time = std::max(next_time, now - ShardHealth::kSampleInterval) +
-              std::chrono::duration_cast<Duration>(kMinArrivalInterval / estimate_player_share());
+  next_time =
+      std::max(next_time, now - ShardHealth::kSampleInterval) +
+      std::chrono::duration_cast<Duration>(
+          kMinArrivalInterval / (estimate_player_share() * pool_.get_arrival_weight(*node)));
   if (pool_.contains(*node)) SUBSPACE_COUNT_PATH("player_moved_by_site");
   return address;
 }

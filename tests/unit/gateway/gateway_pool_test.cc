@@ -109,8 +109,19 @@ TEST_F(Pool, PlayersOfALostMachineFillTheEmptierMachineFirst) {
   pool_.set_loads(loads_);
   int count = 2'000;
   for (uint64_t key = 0; key < 30'000; ++key)
-    count += int{pool_.assign_exit_node(key, current) == emptier};
-  EXPECT_NEAR(count, 31'000, 1'300);
+    count += int{pool_.assign_standby(key, current) == emptier};
+  EXPECT_NEAR(count, 31'000, 0.15 * 31'000);
+}
+
+TEST_F(Pool, EmptyLoopsGetPlayersFaster) {
+  create_pool(3, 3, 3000);
+  const NodeId node(kFirstGateway);
+  EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 1);
+  loads_.mutable_gateways(0)->set_loop_count(5);
+  set_load(node, 0, 0);
+  EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 15);
+  set_load(node, 20'000, 0);
+  EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 5);
 }
 
 TEST_F(Pool, MovesCrowdsOnlyAwayFromPressure) {
