@@ -14,6 +14,7 @@ constexpr Duration kStableConnectionAge = 5s;
 constexpr Duration kMaxFreshTokenAge = 10s;
 constexpr Duration kMaxHandshakeAllowance = 8s;
 constexpr size_t kMaxRacingAttemptCount = 4;
+constexpr int kMoveTimeoutFactor = 3;
 
 bool is_transient(v1::ErrorCode code) {
   return code == v1::UNAVAILABLE || code == v1::OUTCOME_UNKNOWN || code == v1::OVERLOADED ||
@@ -148,6 +149,7 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
   (was_active ? active_ : candidate_).reset();
   if (was_active) owner_.on_frames_interrupted();
   if (is_moving) {
+    schedule_check();
     // Without a valid token the client could never leave a draining node.
     if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token) refresh_token(move_address);
     return;
@@ -243,11 +245,14 @@ void ClusterLink::add_attempt(NodeConnection& connection) {
 // abandoned late. It knows nothing of a silent node, so it adds an attempt early.
 Duration ClusterLink::get_silence_timeout(const NodeConnection& connection) const {
   if (!welcome_time_ && can_add_attempt(connection)) return options_.silence_timeout / 2;
-  const Duration timeout = policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
+  Duration timeout = policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
   if (&connection == active_.get()) {
     return timeout +
            (options_.transport_hides_partial_frames ? owner_.get_download_allowance() : 0s);
   }
+  // The active connection still serves, so a move keeps its position in a queue of handshakes.
+  if (active_ != nullptr)
+    timeout = std::max(timeout, kMoveTimeoutFactor * options_.silence_timeout);
   if (options_.transport_hides_handshakes)
     return timeout + std::min(handshake_time_ * 3 / 2, kMaxHandshakeAllowance);
   return connection.is_connecting() ? std::min(timeout, options_.connect_timeout) : timeout;

@@ -244,6 +244,23 @@ TEST_F(ClientConnectionTest, ViewIsIncompleteOnceTheOldConnectionOfAMoveHasFaile
   EXPECT_FALSE(client_->get_view().is_complete());
 }
 
+TEST_F(ClientConnectionTest, MoveAwaitsABusyNodeOnlyWhileTheOldConnectionServes) {
+  connect_client();
+  nodes_[1].pause_process();
+  sessions_[0].send_redirect("node2:1");
+  simulation_.run_for(2s);
+  nodes_[1].resume_process();
+  simulation_.run_for(10ms);
+  ASSERT_EQ(client_->get_address(), "node2:1");
+
+  simulation_.run_for(7s);
+  nodes_[2].pause_process();
+  sessions_.back().send_redirect("node3:1");
+  simulation_.run_for(10ms);
+  nodes_[1].kill_process();
+  EXPECT_LT(measure_write_gap(), 1700ms);
+}
+
 TEST_F(ClientConnectionTest, HintToAPausedNodeChangesNothing) {
   connect_client();
   nodes_[1].pause_process();
