@@ -172,10 +172,9 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
   // In a cold start no other node is ready either, and each refusal would cost a handshake.
   if (shard_health_.is_unreachable(shard) &&
       !(is_reconnection && shard_health_.is_starting(shard))) {
-    v1::Error error = make_unreachable_error(shard);
-    if (outage_sample_count_ >= kMinSamplesBeforePacedRetries)
-      error.set_retry_after_ms(admission_.reserve_outage_retry_delay(is_reconnection) / 1ms);
-    return connection.disconnect(error);
+    const bool is_paced = outage_sample_count_ >= kMinSamplesBeforePacedRetries ||
+                          shard_health_.is_partial_outage(shard);
+    return disconnect_unreachable_player(connection, shard, is_paced, is_reconnection);
   }
   // Before the redirect, which would cost a second handshake.
   if (!is_reconnection && !admission_.can_admit_login())
@@ -254,6 +253,14 @@ void Gateway::start_player_session(ClientConnection& connection, const Identity&
       /*is_operator=*/false);
 }
 
+void Gateway::disconnect_unreachable_player(ClientConnection& connection, ShardId shard,
+                                            bool is_paced, bool is_reconnection) {
+  v1::Error error = make_unreachable_error(shard);
+  if (is_paced)
+    error.set_retry_after_ms(admission_.reserve_outage_retry_delay(is_reconnection) / 1ms);
+  connection.disconnect(error);
+}
+
 void Gateway::disconnect_unreachable_clients() {
   bool is_any_unreachable = false;
   for (uint32_t index = 0; index < context_.settings.shard_count(); ++index) {
@@ -270,7 +277,13 @@ void Gateway::disconnect_unreachable_clients() {
     const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
     if (outage_sample_count_ < idle_delay && !client.connection->is_awaiting_answer()) continue;
     SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");
-    client.connection->disconnect(make_unreachable_error(client.shard));
+    if (!client.shard) {
+      client.connection->disconnect(make_unreachable_error({}));
+    } else if (client.connection->is_open()) {
+      disconnect_unreachable_player(*client.connection, *client.shard,
+                                    shard_health_.is_partial_outage(*client.shard),
+                                    /*is_reconnection=*/true);
+    }
   }
 }
 

@@ -90,6 +90,9 @@ class Gateway final : private ClientConnection::Owner {
   }
 
   void update_byte_budgets();
+  // With `is_paced`, the error states when to retry.
+  void disconnect_unreachable_player(ClientConnection& connection, ShardId shard, bool is_paced,
+                                     bool is_reconnection);
   void disconnect_unreachable_clients();
   void suggest_redirects();
   // The number of further players that a slow node may redirect now.

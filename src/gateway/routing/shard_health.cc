@@ -1,5 +1,7 @@
 #include "gateway/routing/shard_health.h"
 
+#include <algorithm>
+
 namespace subspace {
 namespace {
 
@@ -32,6 +34,11 @@ bool ShardHealth::is_unreachable(ShardId shard) const {
 
 bool ShardHealth::is_starting(ShardId shard) const {
   return !was_attached_[shard.value] && sample_count_ < kMaxStartupTime / kSampleInterval;
+}
+
+bool ShardHealth::is_partial_outage(ShardId shard) const {
+  return dependencies_.router.get_serving_nodes(shard).size() < 2 &&
+         std::ranges::count(stalled_sample_counts_, 0) > 0;
 }
 
 bool ShardHealth::is_node_isolated() const {

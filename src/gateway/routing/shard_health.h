@@ -22,6 +22,8 @@ class ShardHealth {
   bool is_unreachable(ShardId shard) const;
   // This node has just started and has yet to reach `shard`, whose replicas are probably loading.
   bool is_starting(ShardId shard) const;
+  // `shard` lacks a quorum while others commit, so another node would probably not reach it either.
+  bool is_partial_outage(ShardId shard) const;
   // Every shard is unreachable, as on a node that is partitioned or fenced.
   bool is_node_isolated() const;
 
