@@ -24,7 +24,9 @@ constexpr Limit kLimits[] = {{SlowResource::kCpu, 10ms, "CPU: the wait for an ev
 constexpr int kOutlierFactor = 3;
 constexpr Duration kMaxBusyDelay = 10ms;
 // A single stall, however long, is one sample.
-constexpr size_t kMinOutlierSampleCount = 4;
+constexpr size_t kMinSevereSampleCount = 4;
+// Shared hosts exceed a limit by a little for seconds at a time, which costs less than a move.
+constexpr size_t kMinOutlierSampleCount = 15;
 // A node without load may only seem healthy, so each relapse doubles this.
 constexpr Duration kRecoveryTime = 10s;
 constexpr int kMaxRecoveryDoublings = 5;
@@ -41,7 +43,7 @@ struct Outlier {
 
 // The upper median of the peers counts, so nothing moves if half of them are as slow.
 std::optional<Outlier> find_outlier(const NodeDelays& local, Duration busy_delay,
-                                    std::span<const NodeDelays> peers, int sensitivity) {
+                                    std::span<const NodeDelays> peers, double sensitivity) {
   // An overloaded loop lengthens all three delays, and moving load would add to its work.
   if (peers.empty() || busy_delay > kMaxBusyDelay) return std::nullopt;
   for (const Limit& limit : kLimits) {
@@ -59,6 +61,16 @@ std::optional<Outlier> find_outlier(const NodeDelays& local, Duration busy_delay
 
 }  // namespace
 
+void OutlierDetector::SampleHistory::add_sample(bool is_outlier, bool is_severe) {
+  outliers_ = (outliers_ << 1).set(0, is_outlier);
+  severe_outliers_ = (severe_outliers_ << 1).set(0, is_severe);
+}
+
+bool OutlierDetector::SampleHistory::is_conclusive() const {
+  return severe_outliers_.count() >= kMinSevereSampleCount ||
+         outliers_.count() >= kMinOutlierSampleCount;
+}
+
 void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
                                  std::span<const NodeDelays> peers, bool is_peer_slow) {
   const bool was_under_test = std::exchange(needs_load_test_, false);
@@ -66,8 +78,13 @@ void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
   if (peers.size() < 2 && slow_resource_ != SlowResource::kDisk) peers = {};
   const std::optional<Outlier> outlier = find_outlier(local, busy_delay, peers, /*sensitivity=*/1);
   const bool is_slow = slow_resource_ != SlowResource::kNone;
-  outlier_samples_ = (outlier_samples_ << 1).set(0, outlier.has_value());
-  if (outlier && outlier_samples_.count() >= kMinOutlierSampleCount) {
+  const std::optional<Outlier> severe = find_outlier(local, busy_delay, peers, /*sensitivity=*/0.5);
+  const auto delays_players = [](const std::optional<Outlier>& found) {
+    return found && found->limit.resource != SlowResource::kDisk;
+  };
+  all_samples_.add_sample(outlier.has_value(), severe.has_value());
+  player_samples_.add_sample(delays_players(outlier), delays_players(severe));
+  if (outlier && (delays_players(outlier) ? player_samples_ : all_samples_).is_conclusive()) {
     verdict_count_ += is_slow ? 0 : 1;
     healthy_duration_ = {};
     // A slow disk costs only the leaderships, so it does not replace another verdict.

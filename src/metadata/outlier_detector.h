@@ -41,10 +41,22 @@ class OutlierDetector {
   bool needs_load_test() const { return needs_load_test_; }
 
  private:
+  // Which of the latest samples exceeded a limit, and which exceeded twice that.
+  class SampleHistory {
+   public:
+    void add_sample(bool is_outlier, bool is_severe);
+    bool is_conclusive() const;
+
+   private:
+    std::bitset<20> outliers_;
+    std::bitset<6> severe_outliers_;
+  };
+
   SlowResource slow_resource_ = SlowResource::kNone;
   std::string reason_;
-  // Which of the latest samples were outliers.
-  std::bitset<6> outlier_samples_;
+  SampleHistory all_samples_;
+  // Without the disk, whose verdict moves no player.
+  SampleHistory player_samples_;
   // Since the last sample that confirmed a verdict.
   Duration healthy_duration_{};
   // The verdicts since the node was last healthy for long.

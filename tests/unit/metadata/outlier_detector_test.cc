@@ -72,6 +72,17 @@ TEST_F(OutlierDetectorTest, IgnoresShortDelaysAndOccasionalStalls) {
   }
 }
 
+TEST_F(OutlierDetectorTest, DelayBelowTwiceTheLimitMustLastLonger) {
+  EXPECT_EQ(add_samples(make_delays(kNetwork, 25ms), 7s), kNone);
+  EXPECT_EQ(add_samples(make_delays(kNetwork, 25ms), 500ms), kNetwork);
+}
+
+TEST_F(OutlierDetectorTest, SlowDiskLendsNoEvidenceToAnotherResource) {
+  ASSERT_EQ(add_samples(make_delays(kDisk, 40ms), 20s), kDisk);
+  EXPECT_EQ(add_samples(make_delays(kNetwork, 100ms), 1500ms), kDisk);
+  EXPECT_EQ(add_samples(make_delays(kNetwork, 100ms), 500ms), kNetwork);
+}
+
 TEST_F(OutlierDetectorTest, NeedsTwoQuickerPeers) {
   peers = {kHealthy, kSlowCpu};
   EXPECT_EQ(add_samples(kSlowCpu, 1min), kNone);
