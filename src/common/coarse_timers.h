@@ -13,6 +13,8 @@ class DeadlineHandler {
  public:
   // The deadline has been cleared. May add, remove and reschedule any handler.
   virtual void on_deadline(MonotonicTime now) = 0;
+  // Called for all due handlers before the first on_deadline(), so that their cache misses overlap.
+  virtual void prefetch_deadline_state() const {}
 
  protected:
   ~DeadlineHandler() = default;
@@ -29,6 +31,7 @@ class CoarseTimers : private DeadlineTable<Owner> {
 
   using Table::add_owner;
   using Table::find_owner;
+  using Table::prefetch_deadline;
   using Table::remove_owner;
 
   // MonotonicTime::max() clears the deadline.
@@ -56,6 +59,7 @@ class CoarseTimers : private DeadlineTable<Owner> {
       prefetch_bytes(find_owner(index), kPrefetchedOwnerBytes);
       due_indexes_.push_back(index);
     }));
+    for (const uint32_t index : due_indexes_) Table::get_owner(index).prefetch_deadline_state();
     for (const uint32_t index : due_indexes_) {
       if (Table::get_deadline(index) > now) continue;
       Table::set_deadline(index, MonotonicTime::max());

@@ -43,6 +43,7 @@ class DeadlineTable {
   Owner& get_owner(uint32_t index) const { return *owners_[index]; }
   Time get_deadline(uint32_t index) const { return deadlines_[index]; }
   void set_deadline(uint32_t index, Time deadline) { deadlines_[index] = deadline; }
+  void prefetch_deadline(uint32_t index) const { __builtin_prefetch(&deadlines_[index]); }
 
   // Calls `on_due(index)` for each deadline up to `limit`, and returns the earliest of the others.
   // `on_due` may change the table only by setting the deadline of `index`.

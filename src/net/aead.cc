@@ -1,5 +1,7 @@
 #include "net/aead.h"
 
+#include <algorithm>
+
 #include <openssl/evp.h>
 #ifdef __x86_64__
 // Its old names, such as SHA1, are macros that collide with OpenSSL's.
@@ -8,6 +10,7 @@
 #endif
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "net/openssl.h"
 
 namespace subspace {
@@ -63,6 +66,13 @@ class IpsecMbAes128Gcm final : public Aead {
     return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
   }
 
+  std::unique_ptr<KeySchedule> expand_key(const uint8_t* key) const override {
+    static_assert(sizeof(gcm_key_data) <= sizeof(KeySchedule));
+    auto schedule = std::make_unique<KeySchedule>();
+    manager_.gcm128_pre(key, reinterpret_cast<gcm_key_data*>(schedule.get()));
+    return schedule;
+  }
+
   Tag seal_message(const Message& message) override {
     return transform_input(message, manager_.gcm128_enc);
   }
@@ -86,9 +96,13 @@ class IpsecMbAes128Gcm final : public Aead {
   }
 
   Tag transform_input(const Message& message, aes_gcm_enc_dec_t transform) {
-    manager_.gcm128_pre(message.key, &expanded_key_);
+    const auto* key = reinterpret_cast<const gcm_key_data*>(message.schedule);
+    if (key == nullptr) {
+      manager_.gcm128_pre(message.key, &expanded_key_);
+      key = &expanded_key_;
+    }
     Tag tag;
-    transform(&expanded_key_, &context_, message.output, message.input.data(), message.input.size(),
+    transform(key, &context_, message.output, message.input.data(), message.input.size(),
               message.nonce.data(), message.associated_data.data(), message.associated_data.size(),
               tag.data(), tag.size());
     return tag;
@@ -102,6 +116,15 @@ class IpsecMbAes128Gcm final : public Aead {
 #endif
 
 }  // namespace
+
+// The round keys come first. With AVX-512, the powers of the hash key come last, and a message
+// reads one for each of its blocks, from the end.
+void KeySchedule::prefetch_for_message(size_t message_bytes) const {
+  constexpr size_t kRoundKeyBytes = 176;
+  prefetch_bytes(bytes.data(), kRoundKeyBytes);
+  const size_t hash_key_bytes = std::min(message_bytes + 32, bytes.size() - kRoundKeyBytes);
+  prefetch_bytes(bytes.data() + bytes.size() - hash_key_bytes, hash_key_bytes);
+}
 
 std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher) {
 #ifdef __x86_64__

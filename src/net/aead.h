@@ -9,8 +9,15 @@ struct evp_cipher_st;
 
 namespace subspace {
 
-// An authenticated cipher (RFC 5116) for the connections of one thread. Each call expands its key,
-// so a connection stores 32 bytes instead of a kilobyte: see journal/decisions/tls-records.md.
+// An expanded key. Only the cipher that has made it can read it.
+struct alignas(64) KeySchedule {
+  void prefetch_for_message(size_t message_bytes) const;
+
+  std::array<uint8_t, 1024> bytes;
+};
+
+// An authenticated cipher (RFC 5116) for the connections of one thread. See
+// journal/decisions/tls-records.md.
 class Aead {
  public:
   using Nonce = std::array<uint8_t, 12>;
@@ -19,6 +26,8 @@ class Aead {
   struct Message {
     // Has the cipher's key length.
     const uint8_t* key;
+    // Null, or the result of expand_key(key), which halves the time for a short message.
+    const KeySchedule* schedule;
     Nonce nonce;
     std::span<const uint8_t> associated_data;
     std::span<const uint8_t> input;
@@ -28,6 +37,8 @@ class Aead {
 
   virtual ~Aead() = default;
 
+  // Null if the cipher cannot use a schedule.
+  virtual std::unique_ptr<KeySchedule> expand_key(const uint8_t* /*key*/) const { return nullptr; }
   virtual Tag seal_message(const Message& message) = 0;
   // Returns false if the message is not authentic. The output must then be ignored.
   [[nodiscard]] virtual bool open_message(const Message& message, Tag tag) = 0;

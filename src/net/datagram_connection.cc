@@ -42,7 +42,8 @@ constexpr Duration kReorderTimeout = 10ms;
 constexpr size_t kMaxReorderedFrames = 4;
 // Keeps a datagram from overtaking the stream, and a run of large frames from alternating routes.
 constexpr Duration kDelayAfterStreamFrame = 30ms;
-// Keeps middleboxes from closing the stream as idle.
+// Keeps middleboxes from closing the stream as idle. Only a client applies it, since TCP
+// acknowledges its frame in the other direction.
 constexpr Duration kMaxStreamIdleTime = 30s;
 // A stream that has been idle for this long may have died unnoticed.
 constexpr Duration kMaxUnannouncedIdleTime = 2s;
@@ -50,6 +51,7 @@ constexpr Duration kMaxUnannouncedIdleTime = 2s;
 constexpr Duration kStreamStallTimeout = 900ms;
 constexpr Duration kMaxDeadlineLateness = 50ms;
 constexpr size_t kPrefetchedFrameBytes = 128;
+constexpr size_t kPrefetchedStreamBytes = 32;
 constexpr size_t kPrefetchedHandlerBytes = 256;
 
 }  // namespace
@@ -99,7 +101,8 @@ void DatagramConnection::set_handler(ConnectionHandler& handler, size_t max_fram
 
 void DatagramConnection::send(std::string_view frame) {
   const MonotonicTime now = dispatcher_->get_recent_time();
-  if (!can_send_datagram(frame.size(), now)) {
+  is_last_frame_on_datagram_ = can_send_datagram(frame.size(), now);
+  if (!is_last_frame_on_datagram_) {
     announce_if_idle(sent_count_, now);
     return send_on_stream(frame, now);
   }
@@ -122,16 +125,32 @@ size_t DatagramConnection::get_queued_bytes() const {
   return size;
 }
 
-void DatagramConnection::prefetch_deadlines_and_path() const {
-  const char* start = reinterpret_cast<const char*>(&repair_deadline_);
-  prefetch_bytes(start, reinterpret_cast<const char*>(&stream_send_index_) - start);
+void DatagramConnection::prefetch_deadlines_and_path(size_t path_bytes) const {
+  const char* start = reinterpret_cast<const char*>(&bytes_to_acknowledge_);
+  prefetch_bytes(start, reinterpret_cast<const char*>(&path_) + path_bytes - start);
+  // The flag of the optional, and the stream's indexes after it.
+  prefetch_bytes(reinterpret_cast<const char*>(&stream_send_index_) - 8, 24);
 }
 
-void DatagramConnection::prefetch_send_state() const {
-  prefetch_deadlines_and_path();
-  prefetch_bytes(unacknowledged_frames_.data() + unacknowledged_frames_.size(),
-                 kPrefetchedFrameBytes);
-  if (!is_stream_drained_) prefetch_bytes(stream_.get(), 32);
+// For a frame on the stream.
+void DatagramConnection::prefetch_input_state(int level) const {
+  if (level > 0) return is_closed_ ? void() : handler_->prefetch_input_state(level - 1);
+  prefetch_deadlines_and_path(0);
+  prefetch_bytes(handler_, kPrefetchedHandlerBytes);
+}
+
+void DatagramConnection::prefetch_send_state(int level) const {
+  if (level == 0) {
+    prefetch_deadlines_and_path(DatagramPath::kSendBytes);
+    if (!is_last_frame_on_datagram_) prefetch_bytes(stream_.get(), kPrefetchedStreamBytes);
+  } else if (is_last_frame_on_datagram_) {
+    path_->prefetch_write_key(kPrefetchedFrameBytes);
+    dispatcher_->prefetch_deadline(id_);
+    prefetch_bytes(unacknowledged_frames_.data() + unacknowledged_frames_.size(),
+                   kPrefetchedFrameBytes);
+  } else {
+    stream_->prefetch_send_state(0);
+  }
 }
 
 void DatagramConnection::set_reading_paused(bool is_paused) {
@@ -287,14 +306,16 @@ void DatagramConnection::on_deadline(MonotonicTime now) {
 void DatagramConnection::prefetch_receive_state(size_t datagram_size, int level) const {
   const bool has_frame = datagram_size > DatagramPath::kMaxOverheadBytes && handler_ != nullptr;
   if (level > 0) {
+    if (level == 1 && path_) path_->prefetch_read_key(datagram_size);
     // A client reads this count with every frame. Here the loads of a batch overlap.
     if (level == 1 && is_client_) stream_->get_received_bytes();
     if (has_frame && !is_closed_) handler_->prefetch_input_state(level - 1);
     return;
   }
-  prefetch_deadlines_and_path();
+  prefetch_deadlines_and_path(DatagramPath::kReceiveBytes);
   prefetch_bytes(unacknowledged_frames_.data(),
                  std::min(unacknowledged_frames_.size(), kPrefetchedFrameBytes));
+  dispatcher_->prefetch_deadline(id_);
   if (is_client_) __builtin_prefetch(stream_.get());
   if (has_frame) prefetch_bytes(handler_, kPrefetchedHandlerBytes);
 }
@@ -327,7 +348,7 @@ bool DatagramConnection::can_send_datagram(size_t frame_size, MonotonicTime now)
 
   return path_->is_validated() && frame_size <= DatagramPath::kMaxFrameBytes &&
          unacknowledged_frames_.size() + frame_size <= kMaxUnacknowledgedBytes &&
-         now > stream_idle_time_ && now < stream_idle_time_ + kMaxStreamIdleTime &&
+         now > stream_idle_time_ && (!is_client_ || now < stream_idle_time_ + kMaxStreamIdleTime) &&
          get_queued_bytes() == 0;
 }
 

@@ -56,7 +56,7 @@ class DatagramConnection final : public Connection,
   void send(std::string_view frame) override;
   size_t get_queued_bytes() const override;
   size_t measure_undelivered_bytes() const override { return stream_->measure_undelivered_bytes(); }
-  void prefetch_send_state() const override;
+  void prefetch_send_state(int level) const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
   size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
@@ -83,7 +83,8 @@ class DatagramConnection final : public Connection,
   void on_datagram(const Datagram& datagram, MonotonicTime now) override;
   void on_deadline(MonotonicTime now) override;
   void prefetch_receive_state(size_t datagram_size, int level) const override;
-  void prefetch_deadlines_and_path() const;
+  void prefetch_deadlines_and_path(size_t path_bytes) const;
+  void prefetch_input_state(int level) const override;
 
   // Each returns false if `message` is malformed or not expected.
   bool accept_control_message(std::string_view message);
@@ -131,6 +132,8 @@ class DatagramConnection final : public Connection,
   bool is_closed_ = false;
   bool is_stream_stalled_ = false;
   bool has_reported_stall_ = false;
+  // Only a hint of the next frame's route.
+  bool is_last_frame_on_datagram_ = false;
   // Spares the usual send a look at the stream, which is not in the cache.
   mutable bool is_stream_drained_ = true;
   ConnectionHandler* handler_ = nullptr;

@@ -10,8 +10,8 @@ namespace subspace {
 namespace {
 
 constexpr Duration kDeadlineResolution = 20ms;
-// Covers a DatagramConnection up to its path.
-constexpr size_t kPrefetchedTargetBytes = 160;
+// Covers a DatagramConnection up to its deadlines.
+constexpr size_t kPrefetchedTargetBytes = 176;
 
 }  // namespace
 

@@ -42,6 +42,8 @@ class DatagramDispatcher {
     targets_.set_deadline(id ^ id_prefix_, deadline);
   }
 
+  void prefetch_deadline(uint32_t id) const { targets_.prefetch_deadline(id ^ id_prefix_); }
+
   void dispatch_datagrams(std::span<const Datagram> datagrams);
 
  private:

@@ -35,7 +35,10 @@ DatagramPath::DatagramPath(Parameters parameters, TlsWorkspace& workspace)
       peer_connection_id_(parameters.peer_connection_id),
       peer_address_(parameters.peer_address),
       writer_(kAes128GcmSuite, to_unsigned_bytes(parameters.write_secret), workspace),
-      reader_(kAes128GcmSuite, to_unsigned_bytes(parameters.read_secret), workspace) {}
+      reader_(kAes128GcmSuite, to_unsigned_bytes(parameters.read_secret), workspace) {
+  writer_.store_key_schedule();
+  reader_.store_key_schedule();
+}
 
 uint64_t DatagramPath::get_total_authentication_failures() { return total_authentication_failures; }
 

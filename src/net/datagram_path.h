@@ -47,6 +47,10 @@ class DatagramPath {
   // RFC 9147, section 4.5.3, allows 2^36.
   static constexpr uint32_t kMaxAuthenticationFailures = 1 << 16;
 
+  // These cover what send_packet() and open_packet() read of the path itself.
+  static constexpr size_t kSendBytes = 116;
+  static constexpr size_t kReceiveBytes = 260;
+
   struct Parameters {
     std::shared_ptr<DatagramSender> sender;
     // A server learns it from the client's datagrams.
@@ -66,6 +70,10 @@ class DatagramPath {
   // The source of the newest datagram is the peer's address, and a new one needs validation.
   std::optional<Packet> open_packet(const Datagram& datagram,
                                     std::span<char, kMaxDatagramBytes> buffer);
+
+  // Both require that the path itself is in the cache.
+  void prefetch_write_key(size_t size) const { writer_.prefetch_key_schedule(size); }
+  void prefetch_read_key(size_t size) const { reader_.prefetch_key_schedule(size); }
 
   bool is_validated() const { return is_validated_; }
   bool has_seen_reordering() const { return has_seen_reordering_; }
@@ -96,9 +104,9 @@ class DatagramPath {
   bool has_seen_reordering_ = false;
   std::optional<DatagramAddress> peer_address_;
   Duration round_trip_time_{};
+  TlsRecordCipher writer_;
   ReplayWindow replay_window_;
   uint32_t authentication_failure_count_ = 0;
-  TlsRecordCipher writer_;
   TlsRecordCipher reader_;
 
   std::optional<uint64_t> probe_token_;

@@ -20,6 +20,7 @@ namespace {
 // About a node's connections. With fewer, a saturated loop polls its peer links only once in
 // several iterations.
 constexpr int kMaxEventsPerIteration = 4096;
+constexpr int kEventsPerBatch = 16;
 // Tasks that keep posting tasks yield to I/O after this many generations.
 constexpr int kMaxPostGenerations = 32;
 // Covers a SocketStream up to its keys.
@@ -112,12 +113,9 @@ void EpollLoop::run_once(Duration max_wait) {
   SUBSPACE_CHECK(event_count >= 0 || errno == EINTR);
 
   const MonotonicTime start_time = poll_time_ = get_time();
-  for (int index = 0; index < event_count; ++index) {
-    if (index + 1 < event_count)
-      prefetch_bytes(watches_[events[index + 1].data.fd].handler, kPrefetchedHandlerBytes);
-    DescriptorHandler* handler = watches_[events[index].data.fd].handler;
-    if (handler != nullptr) handler->on_ready(events[index].events);
-  }
+  for (int index = 0; index < event_count; index += kEventsPerBatch)
+    dispatch_events(
+        std::span(events).subspan(index, std::min(kEventsPerBatch, event_count - index)));
   run_expired_timers();
   run_posted_tasks();
   if (is_paced) {
@@ -126,6 +124,20 @@ void EpollLoop::run_once(Duration max_wait) {
     run_posted_tasks();
   }
   run_class_quantum(start_time);
+}
+
+void EpollLoop::dispatch_events(std::span<const epoll_event> events) {
+  const auto visit_handlers = [&](const auto& visit) {
+    for (const epoll_event& event : events) {
+      if (DescriptorHandler* handler = watches_[event.data.fd].handler)
+        visit(*handler, event.events);
+    }
+  };
+  visit_handlers(
+      [](auto& handler, uint32_t) { prefetch_bytes(&handler, kPrefetchedHandlerBytes); });
+  for (int level = 0; events.size() > 1 && level < DescriptorHandler::kPrefetchLevelCount; ++level)
+    visit_handlers([level](auto& handler, uint32_t) { handler.prefetch_ready_state(level); });
+  visit_handlers([](auto& handler, uint32_t flags) { handler.on_ready(flags); });
 }
 
 void EpollLoop::stop() {

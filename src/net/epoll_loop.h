@@ -1,11 +1,14 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
 #include <random>
+#include <span>
 #include <vector>
 
 #include "common/class_scheduler.h"
@@ -26,6 +29,9 @@ class DescriptorHandler {
 
   // `events` holds EPOLLIN, EPOLLOUT, EPOLLERR and EPOLLHUP.
   virtual void on_ready(uint32_t events) = 0;
+  // Called for a batch of events with each level of the pointers that on_ready() follows.
+  static constexpr int kPrefetchLevelCount = 6;
+  virtual void prefetch_ready_state(int /*level*/) const {}
 };
 
 // The production event loop. One iteration waits, then runs I/O handlers, expired timers, posted
@@ -101,6 +107,7 @@ class EpollLoop final : public EventLoop {
   void sleep_while_coalescing(Duration max_wait);
   // Returns false if the loop is not paced.
   bool sleep_until_tick(Duration max_wait);
+  void dispatch_events(std::span<const epoll_event> events);
   void run_expired_timers();
   void run_posted_tasks();
   void run_class_quantum(MonotonicTime iteration_start);

@@ -51,7 +51,8 @@ void FramedConnection::send_batch(std::span<const std::string_view> frames) {
   stream_->end_batch();
 }
 
-void FramedConnection::prefetch_send_state() const {
+void FramedConnection::prefetch_send_state(int level) const {
+  if (level > 0) return;
   prefetch_object(codec_.get());
   prefetch_object(stream_.get());
 }
@@ -105,7 +106,9 @@ void FramedConnection::on_end(const Status& reason) {
   on_bytes({});
 }
 
-void FramedConnection::prefetch_receiver() const {
+void FramedConnection::prefetch_receiver(int level) const {
+  if (!can_deliver()) return;
+  if (level > 0) return handler_->prefetch_input_state(level - 1);
   prefetch_bytes(codec_.get(), 32);
   prefetch_bytes(handler_, 192);
 }

@@ -32,7 +32,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void send_ping() override { codec_->send_ping(); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   size_t measure_undelivered_bytes() const override { return stream_->measure_undelivered_bytes(); }
-  void prefetch_send_state() const override;
+  void prefetch_send_state(int level) const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
   size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
@@ -47,7 +47,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
  private:
   void on_bytes(std::string_view bytes) override;
   void on_end(const Status& reason) override;
-  void prefetch_receiver() const override;
+  void prefetch_receiver(int level) const override;
 
   bool can_deliver() const { return handler_ != nullptr && !is_paused_ && !is_closed_; }
   void create_delivery_timer();

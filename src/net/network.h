@@ -27,7 +27,7 @@ class ConnectionHandler {
   // The handshake of an outgoing connection has ended. No frame has left before this iteration of
   // the loop.
   virtual void on_established() {}
-  // A hint that on_frame() follows, for levels 0 to 2 of the pointers that it will load.
+  // A hint that on_frame() follows, for levels 0 to 3 of the pointers that it will load.
   virtual void prefetch_input_state(int /*level*/) const {}
   // Part of a frame has arrived that is longer than kLongFrameBytes, and at most `max_bytes`. It
   // repeats as more arrives. A handler that lacks the memory pauses reading.
@@ -62,8 +62,8 @@ class Connection {
   // Also counts what the kernel holds until the peer acknowledges it, at the cost of a system call.
   // The queue alone shrinks in steps of megabytes.
   virtual size_t measure_undelivered_bytes() const { return get_queued_bytes(); }
-  // A hint that send() follows soon.
-  virtual void prefetch_send_state() const {}
+  // A hint that send() follows soon, with level 0 and then 1 of the pointers that it will load.
+  virtual void prefetch_send_state(int /*level*/) const {}
   // Rises while a long frame is arriving. A transport that delivers frames whole may return zero.
   virtual uint64_t get_received_bytes() const { return 0; }
   // The bytes that wait in the socket to be read. Zero if the peer has closed the connection or

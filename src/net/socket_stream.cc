@@ -101,6 +101,13 @@ void SocketStream::on_ready(uint32_t events) {
   }
 }
 
+void SocketStream::prefetch_ready_state(int level) const {
+  constexpr size_t kPrefetchedHandlerBytes = 128;
+  if (handler_ == nullptr) return;
+  level == 0 ? prefetch_bytes(handler_, kPrefetchedHandlerBytes)
+             : handler_->prefetch_receiver(level - 1);
+}
+
 void SocketStream::schedule_handshake_step() {
   if (std::exchange(is_handshake_step_pending_, true)) return;
   state_ = State::kHandshaking;
@@ -125,8 +132,6 @@ void SocketStream::run_handshake_step() {
 }
 
 void SocketStream::receive_bytes() {
-  // Each step of a delivery hides the cache misses of the next.
-  prefetch_bytes(handler_, 128);
   char* const buffer = context_->received.get();
   const ssize_t size =
       recv(socket_.get(), buffer,
@@ -136,7 +141,6 @@ void SocketStream::receive_bytes() {
   std::string_view bytes(buffer, std::max<ssize_t>(size, 0));
   received_bytes_ += bytes.size();
 
-  if (handler_ != nullptr) handler_->prefetch_receiver();
   Status status;
   if (tls_) {
     bytes = tls_->decrypt(bytes, {context_->plaintext.get(), TransportContext::kPlaintextBytes});

@@ -39,8 +39,8 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
     // The first call, which may pass no bytes, means that the stream is established.
     virtual void on_bytes(std::string_view bytes) = 0;
     virtual void on_end(const Status& reason) = 0;
-    // Prefetches what on_bytes() is about to use.
-    virtual void prefetch_receiver() const {}
+    // A hint that on_bytes() follows, for each level of the pointers that it will load.
+    virtual void prefetch_receiver(int /*level*/) const {}
 
    protected:
     ~Handler() = default;
@@ -79,6 +79,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   enum class State { kConnecting, kHandshaking, kEstablished, kLingering, kClosed };
 
   void on_ready(uint32_t events) override;
+  void prefetch_ready_state(int level) const override;
   void schedule_handshake_step();
   void run_handshake_step();
   void receive_bytes();

@@ -41,6 +41,7 @@ TlsRecordCipher::TlsRecordCipher(uint16_t suite, std::span<const uint8_t> traffi
 }
 
 TlsRecordCipher::~TlsRecordCipher() {
+  erase_key_schedule();
   OPENSSL_cleanse(key_.data(), key_.size());
   OPENSSL_cleanse(secret_.data(), secret_.size());
 }
@@ -78,6 +79,7 @@ std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record_at(uint64_t
 }
 
 void TlsRecordCipher::update_key() {
+  erase_key_schedule();
   expand_secret("traffic upd", std::span(secret_).first(secret_size_));
   derive_key();
 }
@@ -91,6 +93,11 @@ void TlsRecordCipher::derive_key() {
   expand_secret("key", std::span(key_).first(key_size));
   expand_secret("iv", initial_nonce_);
   sequence_ = 0;
+}
+
+void TlsRecordCipher::erase_key_schedule() {
+  if (schedule_ != nullptr) OPENSSL_cleanse(schedule_.get(), sizeof(KeySchedule));
+  schedule_.reset();
 }
 
 // HKDF-Expand-Label with an empty context. No output is longer than a digest, so it is one HMAC.
@@ -115,6 +122,7 @@ Aead::Message TlsRecordCipher::describe_record(uint64_t sequence, std::string_vi
   const std::span bytes(reinterpret_cast<const uint8_t*>(record.data()),
                         record.size() - kTlsTagBytes);
   return {.key = key_.data(),
+          .schedule = schedule_.get(),
           .nonce = nonce,
           .associated_data = bytes.first(kTlsHeaderBytes),
           .input = bytes.subspan(kTlsHeaderBytes),

@@ -57,6 +57,12 @@ class TlsRecordCipher {
   TlsRecordCipher& operator=(const TlsRecordCipher&) = delete;
   ~TlsRecordCipher();
 
+  // Spends a kilobyte, so that no record has to expand the key.
+  void store_key_schedule() { schedule_ = cipher_->expand_key(key_.data()); }
+  void prefetch_key_schedule(size_t content_bytes) const {
+    if (schedule_ != nullptr) schedule_->prefetch_for_message(content_bytes);
+  }
+
   // Appends one record. The content has at most kMaxTlsContentBytes.
   void seal_record(Content content, std::string& output);
   // The same for content that starts kTlsHeaderBytes into `record`, and is followed by
@@ -72,18 +78,21 @@ class TlsRecordCipher {
 
   // Under the current key.
   uint64_t get_record_count() const { return sequence_; }
+  // It drops a stored key schedule.
   void update_key();
   void set_workspace(TlsWorkspace& workspace);
 
  private:
   void derive_key();
+  void erase_key_schedule();
   void expand_secret(std::string_view label, std::span<uint8_t> output) const;
   Aead::Message describe_record(uint64_t sequence, std::string_view record, char* output) const;
 
   Aead* cipher_;
+  std::unique_ptr<KeySchedule> schedule_;
   uint64_t sequence_ = 0;
-  std::array<uint8_t, 32> key_{};
   Aead::Nonce initial_nonce_{};
+  std::array<uint8_t, 32> key_{};
   uint16_t suite_;
   uint16_t secret_size_;
   std::array<uint8_t, 48> secret_{};

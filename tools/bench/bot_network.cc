@@ -57,7 +57,7 @@ class BotNetwork::MeteredConnection final : public Connection {
     connection_->set_handler(handler, max_frame_bytes);
   }
   void send(std::string_view frame) override { connection_->send(frame); }
-  void prefetch_send_state() const override { connection_->prefetch_send_state(); }
+  void prefetch_send_state(int level) const override { connection_->prefetch_send_state(level); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   uint64_t get_received_bytes() const override { return connection_->get_received_bytes(); }
   bool is_connecting() const override { return connection_->is_connecting(); }
@@ -103,7 +103,8 @@ void BotNetwork::prefetch_connection() const {
 }
 
 void BotNetwork::prefetch_send_state() const {
-  if (!connections_.empty()) connections_.back()->prefetch_send_state();
+  if (connections_.empty()) return;
+  for (const int level : {0, 1}) connections_.back()->prefetch_send_state(level);
 }
 
 std::unique_ptr<Connection> BotNetwork::connect(std::string_view address) {

@@ -22,6 +22,8 @@ constexpr Milliseconds kSlowReaderTimeout = 15s;
 constexpr size_t kMaxPendingBytes = size_t{256} << 10;
 // Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
+// A longer frame is sent at once, so that the output budget counts it before the next is assembled.
+constexpr size_t kMaxBatchedFrameBytes = 4096;
 constexpr size_t kPrefetchedTransportBytes = 192;
 constexpr size_t kPrefetchedSessionBytes = 192;
 constexpr size_t kBytesPerInputToken = 4096;
@@ -192,7 +194,7 @@ void ClientConnection::prefetch_input_state(int level) const {
   if (level == 0) {
     prefetch_object(this);
     prefetch_bytes(session_.get(), kPrefetchedSessionBytes);
-  } else if (session_ != nullptr) {
+  } else if (level < 3 && session_ != nullptr) {
     session_->prefetch_update_state(level - 1);
   }
 }
@@ -260,12 +262,18 @@ void ClientConnection::on_close(const Status& reason) {
   disconnect(make_error(v1::LIMIT_EXCEEDED, "{}", std::string(reason.message())));
 }
 
-void ClientConnection::send_frame(MonotonicTime now) {
+void ClientConnection::assemble_frame(MonotonicTime now, std::string& buffer) {
   if (transport_ == nullptr) return;
+  transport_->prefetch_send_state(1);
   if (const Refusal refusal = check_transfer_rates(now)) return disconnect(*refusal);
   if (!is_congested()) {
     congestion_.reset();
-    write_frame(true, now);
+    const std::string& frame = begin_frame(true, now);
+    if (frame.size() <= kMaxBatchedFrameBytes) {
+      assembled_frame_ = &buffer.assign(frame);
+      return;
+    }
+    finish_frame(frame, now);
   } else if (is_reader_stalled()) {
     return disconnect(make_error(v1::SLOW_READER, "the client read nothing for {} ms",
                                  kSlowReaderTimeout.count()));
@@ -276,21 +284,30 @@ void ClientConnection::send_frame(MonotonicTime now) {
   update_backpressure(now);
 }
 
+void ClientConnection::send_frame(MonotonicTime now) {
+  if (assembled_frame_ == nullptr) return;
+  finish_frame(*std::exchange(assembled_frame_, nullptr), now);
+  update_backpressure(now);
+}
+
 void ClientConnection::prefetch_direct_state() const {
   prefetch_bytes(transport_.get(), kPrefetchedTransportBytes);
   prefetch_bytes(session_.get(), kPrefetchedSessionBytes);
 }
 
 void ClientConnection::prefetch_indirect_state() const {
-  if (transport_ != nullptr) transport_->prefetch_send_state();
+  if (transport_ != nullptr) transport_->prefetch_send_state(0);
   if (session_ != nullptr) session_->prefetch_frame_state();
 }
 
-void ClientConnection::write_frame(bool includes_streams, MonotonicTime now) {
-  finish_frame(begin_frame(includes_streams, now), now);
+void ClientConnection::write_pending_fields() {
+  const MonotonicTime now = context_.loop.get_time();
+  finish_frame(begin_frame(false, now), now);
 }
 
 std::string& ClientConnection::begin_frame(bool includes_streams, MonotonicTime now) {
+  // Frames must leave in the order of their assembly.
+  send_frame(now);
   std::string& frame = context_.frame_buffer;
   frame = pending_fields_;
   pending_fields_.clear();
@@ -433,6 +450,7 @@ void ClientConnection::on_deadline(MonotonicTime now) {
 }
 
 void ClientConnection::close_transport() {
+  SUBSPACE_CHECK(assembled_frame_ == nullptr);
   transport_.reset();
   input_buffer_.reservation.set_bytes(0);
   speculative_upload_.reset();

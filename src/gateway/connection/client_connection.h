@@ -87,6 +87,7 @@ class ClientConnection final : private ConnectionHandler,
   void prefetch_input_state(int level) const override;
   void on_long_frame(size_t max_bytes) override;
   void on_close(const Status& reason) override;
+  void assemble_frame(MonotonicTime now, std::string& buffer) override;
   void send_frame(MonotonicTime now) override;
   void prefetch_direct_state() const override;
   void prefetch_indirect_state() const override;
@@ -98,8 +99,7 @@ class ClientConnection final : private ConnectionHandler,
   void handle_protobuf_frame(std::string_view bytes);
   void charge_input(size_t request_count, size_t frame_bytes);
   Refusal check_frame(const v1::ClientFrame& frame) const;
-  void write_pending_fields() { write_frame(false, context_.loop.get_time()); }
-  void write_frame(bool includes_streams, MonotonicTime now);
+  void write_pending_fields();
   // Between these two, a caller may append fields to the frame.
   std::string& begin_frame(bool includes_streams, MonotonicTime now);
   void finish_frame(const std::string& frame, MonotonicTime now);
@@ -112,6 +112,7 @@ class ClientConnection final : private ConnectionHandler,
   void update_backpressure(MonotonicTime now);
   // Enforces the timeout, and schedules keepalives.
   void on_deadline(MonotonicTime now) override;
+  void prefetch_deadline_state() const override { transport_->get_received_bytes(); }
   void close_transport();
 
   const uint64_t id_;
@@ -120,6 +121,8 @@ class ClientConnection final : private ConnectionHandler,
   // Null once closed.
   std::unique_ptr<Connection> transport_;
 
+  // Null unless a frame is between assemble_frame() and send_frame().
+  const std::string* assembled_frame_ = nullptr;
   // Encoded fields for the next frame.
   std::string pending_fields_;
   bool is_operator_ = false;

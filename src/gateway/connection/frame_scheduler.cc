@@ -24,7 +24,7 @@ constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
 constexpr Duration kMaxChatDeadlineSpacing = 100us;
 constexpr Duration kMaxChatDeadlineSpread = 100ms;
 // Covers what a frame reads of the connection itself.
-constexpr size_t kPrefetchedSenderBytes = 336;
+constexpr size_t kPrefetchedSenderBytes = 344;
 
 MonotonicTime get_bucket_time(MonotonicTime deadline) {
   return std::chrono::floor<Milliseconds>(deadline);
@@ -48,6 +48,7 @@ FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duratio
       delivery_delay_(delivery_delay),
       broadcast_delay_(broadcast_delay),
       on_deadline_served_(std::move(on_deadline_served)),
+      frame_buffers_(kFramesPerSlice),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
@@ -101,17 +102,23 @@ void FrameScheduler::send_immediate_frames() {
 
 void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
   DeadlineTable<FrameSender>& senders = near_queue_.get_senders();
-  for (const uint32_t index : indexes)
+  for (const uint32_t index : indexes) {
     prefetch_bytes(&senders.get_owner(index), kPrefetchedSenderBytes);
+    far_queue_.get_senders().prefetch_deadline(index);
+  }
   for (const uint32_t index : indexes) senders.get_owner(index).prefetch_direct_state();
   for (const uint32_t index : indexes) senders.get_owner(index).prefetch_indirect_state();
   for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
     for (const uint32_t index : indexes) senders.get_owner(index).prefetch_view_state(level);
   }
   const MonotonicTime now = loop_.get_time();
+  auto buffer = frame_buffers_.begin();
   for (const uint32_t index : indexes) {
     senders.set_deadline(index, kUnscheduled);
     far_queue_.get_senders().set_deadline(index, kUnscheduled);
+    if (FrameSender* sender = senders.find_owner(index)) sender->assemble_frame(now, *buffer++);
+  }
+  for (const uint32_t index : indexes) {
     if (FrameSender* sender = senders.find_owner(index)) sender->send_frame(now);
   }
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -42,6 +43,9 @@ class FrameSender {
 
   uint32_t get_sender_index() const { return index_; }
 
+  // A batch assembles all its frames before it sends any, because a system call evicts the code and
+  // the data of an assembly from the cache. `buffer` belongs to the sender until send_frame().
+  virtual void assemble_frame(MonotonicTime /*now*/, std::string& /*buffer*/) {}
   virtual void send_frame(MonotonicTime now) = 0;
   // Each is called for a whole batch before the next, so that the cache misses of its senders
   // overlap: first for what the sender points to, then for what that points to.
@@ -72,6 +76,10 @@ class FrameScheduler {
   // A negative age is the time until the wait starts. Deliveries of kFarUpdate queue apart, so that
   // they delay no others.
   void schedule_delivery(uint32_t sender_index, const FrameRequest& request);
+  // A hint that schedule_frame() follows.
+  void prefetch_deadline(uint32_t sender_index) {
+    near_queue_.get_senders().prefetch_deadline(sender_index);
+  }
   DeadlineSeries spread_chat_deadlines(bool is_broadcast, size_t reader_count) const;
 
  private:
@@ -114,6 +122,8 @@ class FrameScheduler {
   DeadlineQueue near_queue_{*this, SchedulingClass::kNearUpdate};
   DeadlineQueue far_queue_{*this, SchedulingClass::kFarUpdate};
   std::deque<uint32_t> immediate_queue_;
+  // One for each sender of a batch.
+  std::vector<std::string> frame_buffers_;
   bool is_flush_posted_ = false;
   TaskScope tasks_;
 };

@@ -95,6 +95,27 @@ TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
   EXPECT_EQ(sender.frame_count, 1);
 }
 
+TEST_F(FrameSchedulerTest, ABatchAssemblesEachFrameInItsOwnBufferBeforeItSendsAny) {
+  struct LoggingSender : FrameSender {
+    LoggingSender(FrameScheduler& scheduler, std::string& output)
+        : FrameSender(scheduler), log(output) {}
+    void assemble_frame(MonotonicTime /*now*/, std::string& buffer) override {
+      frame = &buffer.assign(std::to_string(get_sender_index()));
+      log += "a";
+    }
+    void send_frame(MonotonicTime /*now*/) override { log += *frame; }
+
+    std::string& log;
+    const std::string* frame = nullptr;
+  };
+  std::string log;
+  std::deque<LoggingSender> senders;
+  for (int count = 0; count < 3; ++count)
+    scheduler.schedule_frame(senders.emplace_back(scheduler, log), Urgency::kImmediate);
+  simulation.run_for(1ms);
+  EXPECT_EQ(log, "aaa123");
+}
+
 TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
   scheduler.schedule_delivery(sender.get_sender_index(), {0ms});
   simulation.run_for(5ms);

@@ -174,6 +174,20 @@ TEST(DatagramConnectionTest, AnIdleStreamSurvivesTwoRetransmissionsAndAPausedRea
   EXPECT_FALSE(pair.client.endpoint->close_reason.has_value());
 }
 
+TEST(DatagramConnectionTest, OnlyAClientRefreshesAnIdleStream) {
+  ConnectedPair pair;
+  pair.simulation.run_for(30s);
+  pair.block_stream();
+  pair.server.send_frame("time");
+  pair.client.send_frame("");
+  pair.simulation.run_for(100ms);
+  EXPECT_THAT(pair.client.endpoint->frames, ElementsAre("time"));
+  EXPECT_THAT(pair.server.endpoint->frames, IsEmpty());
+  pair.simulation.get_network().heal();
+  pair.simulation.run_for(1s);
+  EXPECT_THAT(pair.server.endpoint->frames, ElementsAre(""));
+}
+
 TEST(DatagramConnectionTest, AServerMayDecline) {
   ConnectedPair pair(1, false);
   pair.client.send_frame("update");
