@@ -5,7 +5,8 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kPrefetchDistance = 4;
+// A shard's calls may be milliseconds apart, and the cache keeps a line for only a few.
+constexpr size_t kPrefetchDistance = 1;
 constexpr size_t kMaxRetainedEncodingBytes = 512;
 constexpr size_t kMaxRetainedSlotCount = 2048;
 // One such call for each shard could overflow the link.

@@ -79,6 +79,8 @@ PlayerLink::~PlayerLink() {
 
 ShardId PlayerLink::get_shard() const { return connection_.get_shard(); }
 
+const LogTimeSource& PlayerLink::get_log_time_source() const { return connection_.get_players(); }
+
 void PlayerLink::submit_update(const UpdateRequest& request, MonotonicTime now) {
   connection_.submit_update({.player = login_.player,
                              .request_id = request.request_id,

@@ -7,6 +7,7 @@
 #include "common/prefetch.h"
 #include "common/task_scope.h"
 #include "model/clock.h"
+#include "model/log_time_source.h"
 #include "model/vessel_update.h"
 #include "shard/records/command.h"
 #include "shard_link/listeners.h"
@@ -44,6 +45,8 @@ class PlayerLink {
   ~PlayerLink();
 
   ShardId get_shard() const;
+  // Unlike get_log_time(), it is never frozen.
+  const LogTimeSource& get_log_time_source() const;
   const Clock& get_clock() const { return clock_; }
   // The shard's committed log time, frozen once the login has ended.
   ClusterTime get_log_time() const { return *log_time_; }

@@ -9,10 +9,11 @@
 namespace subspace {
 
 // The PlayerLinks of one shard, and the log time that they share.
-class PlayerRegistry {
+class PlayerRegistry final : public LogTimeSource {
  public:
   static constexpr size_t kPrefetchBatchSize = 32;
 
+  ClusterTime get_log_time() const override { return progress_.time; }
   const link::Progress& get_progress() const { return progress_; }
   void set_progress(const link::Progress& progress) { progress_ = progress; }
 

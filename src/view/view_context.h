@@ -6,7 +6,6 @@
 #include "view/player/landing_queue.h"
 #include "view/player/wake_queue.h"
 #include "view/table/quality_controller.h"
-#include "view/table/viewer_group.h"
 #include "view/view_options.h"
 
 namespace subspace {
@@ -36,7 +35,6 @@ struct ViewContext {
   ViewOptions options;
   ViewStatistics statistics;
   WaitSampler frame_sampler;
-  ShardLogTimes log_times;
   FeedSet feeds;
   VesselCache cache;
   Subscriptions subscriptions;

@@ -7,6 +7,7 @@
 #include "common/callback.h"
 #include "common/event_loop.h"
 #include "model/clock.h"
+#include "model/log_time_source.h"
 #include "orbit/motion.h"
 #include "subspace/v1/clock.pb.h"
 #include "view/definition_reference.h"
@@ -39,7 +40,8 @@ class ViewerHost {
   UniverseTime get_time() const { return get_clock().get_time(get_log_time()); }
 
   virtual const Clock& get_clock() const = 0;
-  virtual ShardId get_shard() const = 0;
+  // Always the same object, which all players of the shard share.
+  virtual const LogTimeSource& get_shard() const = 0;
   // The newest committed log time of the player's shard. Its changes need no notification.
   virtual ClusterTime get_log_time() const = 0;
 
@@ -106,9 +108,13 @@ class Viewer {
   virtual void append_status(UniverseTime time, std::string& frame) = 0;
 
   // What append_output() reads lies along a chain of pointers. To overlap the cache misses of a
-  // batch of frames, call this with each level for all its viewers before the next level.
-  static constexpr int kPrefetchLevelCount = 6;
+  // batch of frames, prefetch kFrameBytes of all its viewers, and then call this with each level
+  // for all of them before the next level.
+  static constexpr size_t kFrameBytes = 256;
+  static constexpr int kPrefetchLevelCount = 5;
   virtual void prefetch_output(int level) const = 0;
+  // The same for offer_update(). It follows prefetch_output() with the same level.
+  virtual void prefetch_offer(int level) const = 0;
 };
 
 }  // namespace subspace

@@ -39,7 +39,7 @@ class DiscardingPlayer final : public ViewerHost {
   const Clock& get_clock() const override { return clock_; }
   ClusterTime get_log_time() const override { return universe_.get_log_time(); }
   void on_landing_ready() override { frame_timer_.start(0ms); }
-  ShardId get_shard() const override { return {}; }
+  const LogTimeSource& get_shard() const override { return universe_; }
   void on_view_output(const FrameRequest& /*request*/) override {
     if (!frame_timer_.is_running()) frame_timer_.start(60ms);
   }

@@ -30,7 +30,9 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void prefetch_update_state(int level) const override;
   void prefetch_frame_state() const override;
   void prefetch_view_state(int level) const override {
-    if (viewer_ != nullptr) viewer_->prefetch_output(level);
+    if (viewer_ == nullptr) return;
+    viewer_->prefetch_output(level);
+    if (has_applied_update_) viewer_->prefetch_offer(level);
   }
   void append_clock_fields(std::string& frame) override;
   void append_stream_fields(std::string& frame) override;
@@ -61,13 +63,14 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void prefetch_reply_state() const override {
     prefetch_object(&connection_);
     prefetch_object(&own_update_);
+    context_.scheduler.prefetch_deadline(sender_index_);
   }
   void on_clock_changed() override;
   void on_groups_changed() override { channels_.update_access(); }
 
   const Clock& get_clock() const override { return link_->get_clock(); }
   ClusterTime get_log_time() const override { return link_->get_log_time(); }
-  ShardId get_shard() const override { return link_->get_shard(); }
+  const LogTimeSource& get_shard() const override { return link_->get_log_time_source(); }
   void on_view_output(const FrameRequest& request) override;
   void on_landing_ready() override;
 

@@ -33,9 +33,6 @@ struct RefreshRequest {
 // assembled while the player still has another view.
 class FocusView {
  public:
-  // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 512;
-
   FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
   FocusView(const FocusView&) = delete;
   FocusView& operator=(const FocusView&) = delete;
@@ -59,7 +56,16 @@ class FocusView {
 
   void refresh(const RefreshRequest& request);
 
+  // What a frame reads of the view itself.
+  void prefetch_frame_state() const {
+    prefetch_bytes(this, kFrameBytes);
+    prefetch_bytes(&lease_, SceneLease::kFrameBytes);
+  }
   void prefetch_pass() const;
+  // Level 1 follows prefetch_frame_state().
+  void prefetch_offer(int level) const {
+    level == 0 ? prefetch_bytes(&focus_row_, kOfferBytes) : visible_.prefetch_early_base(level - 1);
+  }
   // As Viewer::offer_update(). The stamp of `update` must be releasable.
   void offer_update(const VesselUpdate& update, uint64_t sequence);
 
@@ -97,6 +103,11 @@ class FocusView {
   const std::shared_ptr<SceneTable>& get_table() const { return table_; }
 
  private:
+  // Up to the cut distance in `filter_`.
+  static constexpr size_t kFrameBytes = 320;
+  // From `focus_row_` to `focus_vessel_`.
+  static constexpr size_t kOfferBytes = 40;
+
   // A pass that only a jump has caused waits until the table is exact.
   enum class PendingPass : uint8_t { kNone, kOnceExact, kNow };
 

@@ -13,8 +13,6 @@ constexpr Milliseconds kMaxPreloadAge = 2s;
 // In real time, between two readings of the tracked vessels while the view is suspended.
 constexpr Milliseconds kSamplingInterval = 400ms;
 constexpr Milliseconds kFrameJitter = 40ms;
-// Covers the members that every frame reads.
-constexpr size_t kFrameBytes = 256;
 
 RefreshRequest make_request(const Clock& clock, ClusterTime now) {
   RefreshRequest request{.time = clock.get_time(now), .log_time = now};
@@ -35,10 +33,7 @@ PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host, ViewerFeature
   ++context_.statistics.viewer_count;
 }
 
-PlayerViewer::~PlayerViewer() {
-  context_.log_times.remove_host(host_entry_);
-  --context_.statistics.viewer_count;
-}
+PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
 
 void PlayerViewer::set_focus(const v1::Focus& focus) {
   if (prepared_) prepared_->needs_new_barrier = true;
@@ -206,23 +201,24 @@ void PlayerViewer::update_prepared_landing() {
 }
 
 void PlayerViewer::prefetch_output(int level) const {
-  if (level == 0) return prefetch_bytes(this, kFrameBytes);
   if (state_ != State::kStreaming) return;
-  if (level == 1) return prefetch_bytes(view_.get(), FocusView::kFrameBytes);
+  if (level == 0) return view_->prefetch_frame_state();
   const VisibleSet& visible = view_->get_visible_set();
-  if (level == 2) {
-    prefetch_bytes(view_->get_table().get(), SceneTable::kFrameBytes);
+  if (level == 1) {
+    view_->get_table()->prefetch_frame_state();
     return visible.prefetch_entries();
   }
-  if (level == 3) return visible.prefetch_rows();
-  level == 4 ? visible.prefetch_versions() : visible.prefetch_payloads();
+  if (level == 2) return visible.prefetch_rows();
+  level == 3 ? visible.prefetch_versions() : visible.prefetch_payloads();
 }
 
 // A wake-up usually runs a relevancy pass.
 void PlayerViewer::prefetch_wake(int level) const {
+  if (level == 0) return prefetch_bytes(this, kFrameBytes);
+  if (awaits_only_frame()) return;
   if (level == 1) prefetch_host();
   if (level == 2) prefetch_object(&host_.get_clock());
-  if (level < 3) return prefetch_output(level);
+  if (level < 3) return prefetch_output(level - 1);
   if (state_ == State::kStreaming && !is_frame_requested_) view_->prefetch_pass();
 }
 

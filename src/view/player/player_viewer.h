@@ -42,6 +42,9 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   void append_output(UniverseTime time, std::string& frame) override;
   void append_status(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;
+  void prefetch_offer(int level) const override {
+    if (state_ == State::kStreaming) view_->prefetch_offer(level);
+  }
 
  private:
   enum class State : uint8_t {
@@ -87,6 +90,11 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   bool is_degraded() const {
     return state_ == State::kStreaming && is_expensive_ &&
            view_->get_degradation() != Degradation::kNone;
+  }
+  // The frame does all the work of a wake-up, and then schedules the next.
+  bool awaits_only_frame() const {
+    return is_frame_requested_ && state_ == State::kStreaming && !prepared_ && !is_warping_ &&
+           !is_expensive_;
   }
   // Whether `clock` has run too fast for a view since update_view() last saw no warp.
   bool has_begun_fast_warp(const Clock& clock, ClusterTime now) const;
@@ -154,7 +162,6 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   v1::Focus focus_;
   // Keeps the scene and the versions of the view before a landing, which may share them.
   std::shared_ptr<SceneTable> previous_table_;
-  const ShardLogTimes::Hosts::iterator host_entry_ = context_.log_times.add_host(host_);
 };
 
 }  // namespace subspace

@@ -135,8 +135,13 @@ uint32_t VisibleSet::add_entry(RowIndex row, uint32_t index) {
   return index;
 }
 
+uint32_t VisibleSet::find_early_entry(RowIndex row) const {
+  return early_index_ != kNoEntry && entries_[early_index_].row == row ? early_index_
+                                                                       : find_entry(row);
+}
+
 const HeldVersion* VisibleSet::find_base(RowIndex row, uint64_t sequence) const {
-  const uint32_t index = find_entry(row);
+  const uint32_t index = find_early_entry(row);
   if (index == entries_.size()) return nullptr;
   const Entry& entry = entries_[index];
   if (!entry.is_near || !entry.sent || entry.sent->sequence + 1 != sequence) return nullptr;
@@ -145,7 +150,7 @@ const HeldVersion* VisibleSet::find_base(RowIndex row, uint64_t sequence) const 
 }
 
 void VisibleSet::add_early_version(RowIndex row, HeldVersionPtr version) {
-  early_index_ = find_entry(row);
+  early_index_ = find_early_entry(row);
   early_sequence_ = static_cast<uint32_t>(version->sequence);
   early_version_ = std::move(version);
   mark_entry(early_index_);
@@ -296,6 +301,20 @@ void VisibleSet::prefetch_versions() const {
     __builtin_prefetch(entries_[index].sent.get());
     CursorTable::prefetch_versions(get_row(entries_[index]));
   });
+}
+
+void VisibleSet::prefetch_early_base(int level) const {
+  if (early_index_ == kNoEntry) return;
+  const Entry& entry = entries_[early_index_];
+  if (level == 0) return prefetch_object(&entry);
+  if (!entry.is_near || !entry.sent) return;
+  if (level == 1) {
+    table_->prefetch_row(entry.row);
+    prefetch_bytes(entry.sent.get(), HeldVersion::kPrefetchBytes);
+  } else if (level == 2) {
+    __builtin_prefetch(get_row(entry).head);
+    __builtin_prefetch(entry.sent->attributes.get());
+  }
 }
 
 void VisibleSet::prefetch_payloads() const {

@@ -76,6 +76,8 @@ class VisibleSet final : private NearReader {
   void prefetch_versions() const;
   // Of the differences that have yet to be encoded.
   void prefetch_payloads() const;
+  // The base of the next early version, with levels 0 to 2, if its vessel is that of the last.
+  void prefetch_early_base(int level) const;
 
  private:
   static constexpr uint32_t kNoEntry = std::numeric_limits<uint32_t>::max();
@@ -100,6 +102,8 @@ class VisibleSet final : private NearReader {
   void set_row(uint32_t index, RowIndex row);
   // entries_.size() if `row` has none.
   uint32_t find_entry(RowIndex row) const;
+  // The same. It tries the entry of the last early version first.
+  uint32_t find_early_entry(RowIndex row) const;
   // The first free one from `index` on.
   uint32_t add_entry(RowIndex row, uint32_t index);
   void set_near(uint32_t index, bool is_near);

@@ -190,8 +190,7 @@ TEST_F(DegradationTest, SaturatedGatewayReportsAnOutageOfThePlayersShard) {
 }
 
 TEST_F(DegradationTest, LateLogTimesDoNotMultiplyDegradedTables) {
-  TestPlayer late_player(*this, member->get_time(), make_focus(pilots[0]), kAcceptsDegradation,
-                         ShardId(1));
+  TestPlayer late_player(*this, member->get_time(), make_focus(pilots[0]), kAcceptsDegradation);
   run_traffic(5s, 100ms);
   const uint64_t table_count = views->get_statistics().table_count;
   late_player.max_log_time = get_log_time();

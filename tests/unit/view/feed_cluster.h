@@ -18,14 +18,14 @@ namespace subspace {
 
 // One gateway and three data nodes, each with a real History and FeedServer. Scripted logs stand in
 // for Raft: every shard has two replicas, which apply its entries with a random delay.
-class FeedCluster {
+class FeedCluster : public LogTimeSource {
  public:
   static constexpr uint32_t kShardCount = 3;
 
   FeedCluster(uint64_t seed, const v1::Settings& base_settings);
   ~FeedCluster();
 
-  ClusterTime get_log_time() const { return log_time_; }
+  ClusterTime get_log_time() const final { return log_time_; }
   FakePeerHub& get_peer_hub() { return peer_hub_; }
   VesselId allocate_vessel_id();
   // The write counts as acknowledged when this returns.

@@ -208,8 +208,7 @@ void FullScanTest::run_traffic(size_t vessel_count, size_t pilot_count) {
   for (const Milliseconds offset : player_offsets) {
     CheckedPlayer& checked = players.emplace_back();
     checked.player = std::make_unique<TestPlayer>(
-        *this, get_time() + offset, make_focus(vessels[shares_tables ? 0 : players.size()]),
-        ViewerFeatures(), ShardId(players.size()));
+        *this, get_time() + offset, make_focus(vessels[shares_tables ? 0 : players.size()]));
     checked.player->on_landing = [this, &checked] { check_landing(checked); };
     checked.player->viewer->set_tracked_vessels(std::span(vessels).subspan(10, 20));
   }

@@ -68,7 +68,7 @@ TEST_F(SharingTest, VesselThatALandingFindsBetweenTicksShowsItsHalfOfATrade) {
 
 TEST_F(SharingTest, ViewersShareOneTableAgainAfterAStall) {
   TestPlayer player(*this, get_time(), make_focus(focus));
-  TestPlayer stalling_player(*this, get_time(), make_focus(focus), {}, ShardId(1));
+  TestPlayer stalling_player(*this, get_time(), make_focus(focus));
   simulation.run_for(1s);
   stalling_player.log_time_lag = 500ms;
   stalling_player.min_log_time = get_log_time();
@@ -83,10 +83,10 @@ TEST_F(SharingTest, DepartedVesselsDoNotReturnWithAnotherTable) {
   // One leaves every 100 ms, from 1 s on.
   for (int index = 0; index < 40; ++index) launch_nearby({0, 0, 24e3 - 100 * index}, {0, 0, 1e3});
   TestPlayer player(*this, get_time(), make_focus(focus));
-  TestPlayer stalling_player(*this, get_time(), make_focus(focus), {}, ShardId(1));
+  TestPlayer stalling_player(*this, get_time(), make_focus(focus));
   simulation.run_for(400ms);
   // Its initial lag gives it a table of its own, which ticks at other times.
-  TestPlayer other_player(*this, get_time(), make_focus(focus), {}, ShardId(2));
+  TestPlayer other_player(*this, get_time(), make_focus(focus));
   other_player.clock = player.clock;
   other_player.log_time_lag = 100ms;
   ASSERT_TRUE(other_player.wait_for_landing());

@@ -19,14 +19,13 @@ inline v1::Focus make_focus(VesselId vessel, VesselId target = {}) {
 
 // Plays the gateway and the client of one viewer, and checks every frame: nothing from the future,
 // no step backward, right attributes, and no half of a two-vessel write.
-class TestPlayer final : public ViewerHost {
+class TestPlayer final : public ViewerHost, private LogTimeSource {
  public:
   using Versions = std::map<VesselId, VersionPtr>;
 
   TestPlayer(FeedCluster& cluster, UniverseTime time, const v1::Focus& focus,
-             ViewerFeatures features = {}, ShardId player_shard = {})
+             ViewerFeatures features = {})
       : clock{cluster.get_log_time(), time},
-        shard(player_shard),
         cluster_(cluster),
         frame_timer_(cluster.gateway_loop, [this] { receive_frame(); }) {
     viewer = cluster.views->create_viewer(*this, features);
@@ -37,7 +36,8 @@ class TestPlayer final : public ViewerHost {
   ClusterTime get_log_time() const override {
     return std::clamp(cluster_.get_log_time() - log_time_lag, min_log_time, max_log_time);
   }
-  ShardId get_shard() const override { return shard; }
+  // Each player has a shard of its own.
+  const LogTimeSource& get_shard() const override { return *this; }
   void on_landing_ready() override { frame_timer_.start(0ms); }
   void on_view_output(const FrameRequest& request) override {
     output_age = request.age;
@@ -79,8 +79,6 @@ class TestPlayer final : public ViewerHost {
   }
 
   Clock clock;
-  // Players of one shard must have one log time.
-  const ShardId shard;
   Milliseconds log_time_lag{};
   ClusterTime min_log_time;
   ClusterTime max_log_time{kEndOfTime.value};
