@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <filesystem>
 #include <utility>
@@ -63,17 +64,21 @@ class PosixFile final : public File {
     while (!bytes.empty()) {
       const auto address = reinterpret_cast<uintptr_t>(bytes.data());
       set_direct((address | offset | bytes.size()) % kDiskBlockBytes == 0);
-      const ssize_t count =
-          ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      const size_t size = is_direct_ ? bytes.size() : std::min(bytes.size(), kWritebackBytes);
+      const ssize_t count = ::pwrite(descriptor_, bytes.data(), size, static_cast<off_t>(offset));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return make_error("write", path_);
       bytes.remove_prefix(count);
       offset += count;
+      if (!is_direct_) SUBSPACE_RETURN_IF_ERROR(pace_writeback(count));
     }
     return absl::OkStatus();
   }
 
-  Status sync() override { return finish_sync(::fdatasync(descriptor_), path_); }
+  Status sync() override {
+    dirty_bytes_ = 0;
+    return finish_sync(::fdatasync(descriptor_), path_);
+  }
 
   StatusOr<uint64_t> get_size() override {
     struct stat attributes{};
@@ -89,6 +94,16 @@ class PosixFile final : public File {
   }
 
  private:
+  // Awaits the previous kWritebackBytes, and starts writing the next.
+  Status pace_writeback(size_t written_bytes) {
+    dirty_bytes_ += written_bytes;
+    if (dirty_bytes_ < kWritebackBytes) return absl::OkStatus();
+    dirty_bytes_ = 0;
+    return finish_sync(
+        ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE),
+        path_);
+  }
+
   Status check_free_space(size_t write_bytes) const {
     struct statvfs volume{};
     if (::fstatvfs(descriptor_, &volume) != 0) return make_error("stat the volume of", path_);
@@ -110,6 +125,7 @@ class PosixFile final : public File {
   const Path path_;
   const bool is_expendable_ = path_.filename().native().starts_with(kExpendableFilePrefix);
   bool is_direct_ = false;
+  size_t dirty_bytes_ = 0;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -9,6 +9,10 @@
 
 namespace subspace {
 
+// A large file has at most about this much in the device's queue, where a sync of the write-ahead
+// log waits behind it. See journal/decisions/checkpoint-rate.md.
+inline constexpr size_t kWritebackBytes = size_t{1} << 20;
+
 // Creates the absolute path `directory` and its parents, and syncs the parent of each new one.
 Status create_durable_directory(const std::filesystem::path& directory);
 

@@ -9,6 +9,8 @@
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
 
+#include "storage/posix_file_system.h"
+
 namespace subspace {
 namespace {
 
@@ -95,8 +97,8 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
   if (limits.prepare_flush_thread != nullptr)
     options.listeners.push_back(std::make_shared<FlushThreadPreparer>(limits.prepare_flush_thread));
-  // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
-  options.bytes_per_sync = 1 << 20;
+  options.bytes_per_sync = kWritebackBytes;
+  options.strict_bytes_per_sync = true;
   // Each change replaces the MANIFEST. An append would rewrite the block that records the last
   // flush, whose log segments have been released.
   options.max_manifest_file_size = 1;
