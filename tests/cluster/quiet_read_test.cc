@@ -1,3 +1,4 @@
+#include "feed/lag_bounds.h"
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -18,6 +19,22 @@ TEST_F(QuietReadTest, SuccessiveLookUpsWaitForNoRound) {
     EXPECT_LT((get_runtime().loop.get_time() - start_time) / kLookupCount,
               options_.node.replication.round_interval / 2);
   }
+}
+
+TEST_F(QuietReadTest, LoneLandingWaitsForNoRequestSlot) {
+  constexpr int kLandingCount = 10;
+  BlockingClient& player = connect_to_node({PlayerId(1)}, 0);
+  run_for(3s);
+  Duration total_time{};
+  for (int count = 0; count < kLandingCount; ++count) {
+    v1::Focus focus;
+    focus.set_vessel_id(import_vessels({make_landed_vessel()}).front().value);
+    run_for(1s);
+    const MonotonicTime start_time = get_runtime().loop.get_time();
+    EXPECT_GRANTED(player.set_focus(focus));
+    total_time += get_runtime().loop.get_time() - start_time;
+  }
+  EXPECT_LT(total_time / kLandingCount, lag::kFeedRequestInterval / 2);
 }
 
 }  // namespace

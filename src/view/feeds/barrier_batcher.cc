@@ -103,7 +103,8 @@ bool BarrierBatcher::can_send_barrier() const {
 
 void BarrierBatcher::schedule_barrier() {
   if (next_subscription_ids_.empty() || send_timer_.is_running() || !can_send_barrier()) return;
-  send_timer_.start(std::max(earliest_send_time_ - loop_.get_time(), Duration(0)));
+  const Duration delay = feeds_.is_busy() ? earliest_send_time_ - loop_.get_time() : Duration(0);
+  send_timer_.start(std::max(delay, Duration(0)));
 }
 
 void BarrierBatcher::send_barrier() {

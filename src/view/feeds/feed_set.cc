@@ -47,12 +47,17 @@ Feed* FeedSet::find_feed(uint64_t feed_id) {
   return found == feeds_.end() ? nullptr : &found->second;
 }
 
+bool FeedSet::is_busy() const {
+  return send_times_.full() &&
+         loop_.get_time() - send_times_.front() < 2 * kSendBurst * lag::kFeedRequestInterval;
+}
+
 internal::FeedRequest& FeedSet::get_request(Feed& feed) {
   if (!send_timer_.is_running()) {
-    const bool is_busy = loop_.get_time() - sent_at_ < 2 * lag::kFeedRequestInterval;
-    send_timer_.start(is_busy ? lag::kFeedRequestInterval - Milliseconds(clock_.get_time().value) %
-                                                                lag::kFeedRequestInterval
-                              : 0ms);
+    send_timer_.start(is_busy()
+                          ? lag::kFeedRequestInterval -
+                                Milliseconds(clock_.get_time().value) % lag::kFeedRequestInterval
+                          : 0ms);
   }
   return *feed.unsent.mutable_feed();
 }
@@ -264,7 +269,7 @@ void FeedSet::update_completeness() {
 }
 
 void FeedSet::send_requests() {
-  sent_at_ = loop_.get_time();
+  send_times_.push_back(loop_.get_time());
   for (auto& [id, feed] : feeds_) send_request(feed);
 }
 

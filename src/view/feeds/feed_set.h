@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include <boost/circular_buffer.hpp>
+
 #include "cluster/cluster_clock.h"
 #include "cluster/peer_network.h"
 #include "common/slot.h"
@@ -82,6 +84,8 @@ class FeedSet {
   bool is_local(const Feed& feed) const { return feed.node == preferences_.local_node; }
   uint64_t get_opened_feed_count() const { return last_feed_id_; }
 
+  // Whether requests have recently been sent in at least every second kFeedRequestInterval.
+  bool is_busy() const;
   // The request is sent with the others of the next few milliseconds.
   internal::FeedRequest& get_request(Feed& feed);
 
@@ -197,7 +201,9 @@ class FeedSet {
   // The shards that a remote node feeds although this machine could, and when their number changed.
   size_t returnable_shard_count_ = 0;
   MonotonicTime returnable_changed_at_;
-  MonotonicTime sent_at_;
+  // The requests of a lone landing.
+  static constexpr int kSendBurst = 6;
+  boost::circular_buffer<MonotonicTime> send_times_{kSendBurst};
   Timer send_timer_;
   Timer check_timer_;
   Timer assignment_timer_;
