@@ -19,7 +19,7 @@
 | [bots-on-many-machines](decisions/bots-on-many-machines.md) | Bots on many machines |
 | [buffer-admission](decisions/buffer-admission.md) | One controller for the gateway's buffers |
 | [checker](decisions/checker.md) | An independent record checker |
-| [checkpoint-rate](decisions/checkpoint-rate.md) | The rate of checkpoints, and the log's stalls |
+| [checkpoint-rate](decisions/checkpoint-rate.md) | The rate of checkpoints, the log's stalls, and the length of rounds |
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
 | [python-on-the-core](decisions/python-on-the-core.md) | Prototypes of a Python SDK on the core, and what the move needs |
