@@ -32,6 +32,15 @@ class PosixFileSystemTest : public testing::Test {
   std::unique_ptr<FileSystem> files;
 };
 
+TEST_F(PosixFileSystemTest, WriteThatSpansSeveralWritebacksIsComplete) {
+  std::string bytes;
+  for (uint64_t value = 0; bytes.size() < 3 * kWritebackBytes + 1; ++value)
+    append_varint(bytes, value);
+  const auto file = files->open_file("large").value();
+  ASSERT_TRUE(file->write(1, bytes).ok());
+  EXPECT_TRUE(file->read(1, 4 * kWritebackBytes).value() == bytes);
+}
+
 TEST_F(PosixFileSystemTest, WritesReadsMapsRenamesAndRemoves) {
   const auto file = files->open_file("first").value();
   EXPECT_EQ(file->map().value()->get_bytes(), "");
