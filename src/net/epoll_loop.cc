@@ -102,14 +102,15 @@ void EpollLoop::run() {
   while (!is_stop_requested_.exchange(false)) run_once(kMaxTimerDelay);
 }
 
-void EpollLoop::run_once(Duration max_wait) {
+bool EpollLoop::run_once(Duration max_wait, int max_event_count) {
+  max_event_count = std::min(max_event_count, kMaxEventsPerIteration);
   const bool is_paced = sleep_until_tick(max_wait);
   if (is_paced != is_paced_) collect_foreign_tasks(is_paced);
   if (!is_paced) sleep_while_coalescing(max_wait);
   const timespec timeout = convert_to_timespec(is_paced ? Duration() : get_wait_time(max_wait));
   std::array<epoll_event, kMaxEventsPerIteration> events;
   const int event_count =
-      epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerIteration, &timeout, nullptr);
+      epoll_pwait2(epoll_.get(), events.data(), max_event_count, &timeout, nullptr);
   SUBSPACE_CHECK(event_count >= 0 || errno == EINTR);
 
   const MonotonicTime start_time = poll_time_ = get_time();
@@ -124,6 +125,7 @@ void EpollLoop::run_once(Duration max_wait) {
     run_posted_tasks();
   }
   run_class_quantum(start_time);
+  return event_count == max_event_count;
 }
 
 void EpollLoop::dispatch_events(std::span<const epoll_event> events) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <climits>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -44,8 +45,9 @@ class EpollLoop final : public EventLoop {
 
   // Returns after stop(). It may then be called again.
   void run();
-  // Runs one iteration, waiting at most `max_wait` for an event.
-  void run_once(Duration max_wait);
+  // Runs one iteration, waiting at most `max_wait` for an event. Returns true if it has handled
+  // `max_event_count` ready descriptors, so that more may be ready.
+  bool run_once(Duration max_wait, int max_event_count = INT_MAX);
 
   // These two are the only methods that other threads may call.
   void stop();

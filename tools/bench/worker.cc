@@ -18,6 +18,11 @@ constexpr Duration kStartPollInterval = 10ms;
 // Waking a worker for each frame would cost both it and the sending node more than the frame
 // itself. The waits that the bots measure include this delay.
 constexpr Duration kMinIterationInterval = 500us;
+// About a millisecond of a crowd's frames. They arrive in bursts, which would otherwise delay the
+// scheduled sends and the shared UDP sockets of all the worker's other bots.
+constexpr int kMaxEventsPerIteration = 32;
+// A longer backlog is handled at once, so that it shows in the lag of the scheduled sends.
+constexpr Duration kMaxSlicedBacklog = 50ms;
 constexpr Duration kViewSampleInterval = 1s;
 constexpr Duration kDrainTimeout = 10s;
 
@@ -102,8 +107,10 @@ class Worker {
         bots_[sample_count_++ % bots_.size()].take_samples(now);
       }
       for (Meter& meter : meters_) meter.set_time(now);
-      loop_.run_once(0s);
+      const bool is_sliced = now < backlog_start_time_ + kMaxSlicedBacklog;
+      if (loop_.run_once(0s, is_sliced ? kMaxEventsPerIteration : INT_MAX)) continue;
       std::this_thread::sleep_until(now + kMinIterationInterval);
+      backlog_start_time_ = loop_.get_time();
     }
   }
 
@@ -129,6 +136,7 @@ class Worker {
   std::vector<Meter> meters_;
   std::deque<Bot> bots_;
   MonotonicTime next_sample_time_ = loop_.get_time();
+  MonotonicTime backlog_start_time_;
   size_t sample_count_ = 0;
 };
 

@@ -1,5 +1,8 @@
 #include "net/epoll_loop.h"
 
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
 #include <csignal>
 #include <future>
 #include <map>
@@ -67,6 +70,20 @@ TEST(EpollLoopTest, TimerFiresAfterItsDelayUnlessCancelled) {
   loop.start_timer(300us, [&] { loop.stop(); });
   loop.run();
   EXPECT_GE(loop.get_time() - start_time, 300us);
+}
+
+TEST(EpollLoopTest, BoundedIterationsServeReadyDescriptorsInTurn) {
+  struct CountingHandler final : DescriptorHandler {
+    void on_ready(uint32_t) override { ++call_count; }
+    const UniqueDescriptor descriptor{eventfd(1, EFD_CLOEXEC)};
+    int call_count = 0;
+  };
+  std::array<CountingHandler, 6> handlers;
+  EpollLoop loop;
+  for (auto& handler : handlers) loop.watch_descriptor(handler.descriptor.get(), EPOLLIN, handler);
+  for (int iteration = 0; iteration < 3; ++iteration) EXPECT_TRUE(loop.run_once(0s, 2));
+  for (const auto& handler : handlers) EXPECT_EQ(handler.call_count, 1);
+  EXPECT_FALSE(loop.run_once(0s, 7));
 }
 
 TEST(EpollLoopTest, CoalescingServesSeveralTimersInOneIteration) {
