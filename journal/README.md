@@ -14,6 +14,7 @@
 | [authority](decisions/authority.md) | Authority and service accounts |
 | [background-scheduling](decisions/background-scheduling.md) | What takes an event loop's CPU |
 | [backup](decisions/backup.md) | Backups |
+| [bot-decoding](decisions/bot-decoding.md) | The bots' cost per delivery and per frame |
 | [bot-handshakes](decisions/bot-handshakes.md) | The bots' TLS handshakes |
 | [bot-sockets](decisions/bot-sockets.md) | Cheaper bots, and shared UDP sockets |
 | [bots-on-many-machines](decisions/bots-on-many-machines.md) | Bots on many machines |
