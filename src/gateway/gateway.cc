@@ -273,7 +273,11 @@ void Gateway::disconnect_unreachable_clients() {
     const bool is_affected = client.shard ? shard_health_.is_unreachable(*client.shard)
                                           : is_isolated && client.connection->is_logged_in() &&
                                                 client.connection->is_awaiting_answer();
-    if (!is_affected || (client.shard && shard_health_.is_starting(*client.shard))) continue;
+    if (!is_affected) continue;
+    if (client.shard && shard_health_.is_starting(*client.shard)) {
+      client.connection->restart_login_timeout();
+      continue;
+    }
     const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
     if (outage_sample_count_ < idle_delay && !client.connection->is_awaiting_answer()) continue;
     SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");

@@ -135,11 +135,13 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
       store_access_monitor(node.loop, history.get_cold_tier().get_bucket(), node.router, node.id,
                            history.get_cold_tier().get_options().upload_interval) {}
 
-Status DataServices::open_replicas(NodeContext& node) {
+Status DataServices::open_replicas(NodeContext& node, std::shared_ptr<const UniverseRules> rules) {
   const internal::Topology& topology = *node.topologies.find_topology();
   shard_server.set_settings_version(topology.settings_version());
+  // A load may outlast the node, and reads the solar system of `rules`.
   const auto load_state_machine =
-      [metadata_id = get_metadata_group_id(topology), load_metadata = metadata.make_loader(),
+      [rules = std::move(rules), metadata_id = get_metadata_group_id(topology),
+       load_metadata = metadata.make_loader(),
        load_shard = shard_server.make_loader(get_founding_settings(topology), topology.epoch(),
                                              topology.separates_login_ids())](
           ShardId id, const KeyValueReader& store) {

@@ -30,7 +30,7 @@ struct DataServices {
                ControlChannel& channel);
 
   // Reads the log, so it blocks. The members from `replicas` on exist once it has succeeded.
-  Status open_replicas(NodeContext& node);
+  Status open_replicas(NodeContext& node, std::shared_ptr<const UniverseRules> rules);
   // Call it after the node has gained or lost replicas.
   void update_vacated_shards(NodeContext& node);
 

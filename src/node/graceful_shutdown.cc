@@ -14,9 +14,8 @@ constexpr Duration kTransferTimeout = 1s;
 // Gateway-only nodes that stop together learn of that from the pool's loads, and so send each other
 // no player.
 constexpr Duration kSettlingTime = 1s;
-// A move costs its target about 1.5 ms. If one of four machines stops, 200 players a second from
-// each of its nodes take a tenth of the other loops.
-constexpr size_t kMinPlayersPerStep = 4;
+// A move costs its target about 1.5 ms, and most gateways may stop together, so the moves are
+// spread over nearly this long.
 constexpr Duration kMaxRedirectTime = 10s;
 // Includes the time that the last players have to follow.
 constexpr Duration kPlayerTimeout = kMaxRedirectTime + 5s;
@@ -36,9 +35,8 @@ GracefulShutdown::GracefulShutdown(NodeContext& node, GatewayLoops& gateways, Re
       gateways_(gateways),
       replicas_(replicas),
       on_done_(std::move(on_done)),
-      players_per_step_(std::max<size_t>(
-          kMinPlayersPerStep,
-          count_players_of_fullest_loop(gateways) / (kMaxRedirectTime / kStepInterval) + 1)),
+      players_per_step_(
+          count_players_of_fullest_loop(gateways) / (kMaxRedirectTime / kStepInterval) + 1),
       timer_(node.loop, [this] { advance_phase(); }) {
   node.router.announce_stop();
   gateways.run_on_each_loop([](GatewayServices& services) { services.gateway.set_stopping(); });

@@ -211,7 +211,7 @@ Status Node::start_services(const internal::Topology& topology) {
   if (!record->is_gateway_only()) {
     auto data_services = std::make_unique<DataServices>(
         context_, *rules_, gateway_services_->shards, control_.get_channel());
-    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
+    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_, rules_));
     data_services_ = std::move(data_services);
   }
   services_start_time_ = context_.loop.get_time();

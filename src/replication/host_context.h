@@ -14,6 +14,8 @@ class ReplicaGroup;
 // What the parts of a ReplicaHost share, and what they may ask of it.
 class ReplicaHostContext : public ReplicaHostDependencies {
  public:
+  using LoadCallback = Callback<void(StatusOr<std::unique_ptr<StateMachine>>)>;
+
   // Null if the node has no replica of `shard`.
   virtual ReplicaGroup* find_group(ShardId shard) const = 0;
   virtual std::vector<ShardId> list_groups() const = 0;
@@ -23,6 +25,9 @@ class ReplicaHostContext : public ReplicaHostDependencies {
   virtual void schedule_synced_group(ShardId shard) = 0;
   // The next round calls ReplicaGroup::propose_entry() and sends the outbox.
   virtual void request_round(RoundCause cause) = 0;
+  // Loads the state machines of all stored replicas concurrently. Each `on_loaded` runs once all
+  // are loaded, because shards that start one by one each cost the gateways a query of every scene.
+  virtual void load_at_startup(ShardId shard, LoadCallback on_loaded) = 0;
   // Stops the host before the loop's next iteration.
   virtual void report_fatal_error(const Status& error) = 0;
 

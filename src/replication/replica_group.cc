@@ -71,7 +71,7 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
   }
   is_created_ = origin == Origin::kDisk;
   if (is_created_) {
-    load_state_machine();
+    load_at_startup();
   } else {
     create_record();
   }

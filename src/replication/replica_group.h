@@ -89,7 +89,10 @@ class ReplicaGroup {
   void flush_new_record();
   void continue_installation(const std::shared_ptr<SnapshotInstaller>& installer,
                              const SnapshotMetadata& snapshot, Task on_installed);
+  void load_at_startup();
   void load_state_machine(bool is_after_snapshot = false);
+  void start_state_machine(StatusOr<std::unique_ptr<StateMachine>> state_machine,
+                           bool is_after_snapshot);
   bool can_start_checkpoint() const;
   bool can_append_entries(std::span<const RaftEntry> entries);
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);

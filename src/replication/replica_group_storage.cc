@@ -37,6 +37,15 @@ void ReplicaGroup::flush_new_record() {
       });
 }
 
+void ReplicaGroup::load_at_startup() {
+  is_store_busy_ = true;
+  host_.load_at_startup(shard_, scope_.guard([this](auto state_machine) {
+    is_store_busy_ = false;
+    if (host_.find_group(shard_) == this)
+      start_state_machine(std::move(state_machine), /*is_after_snapshot=*/false);
+  }));
+}
+
 void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
   run_store_work(
       BackgroundQueue::kMaintenance,
@@ -44,17 +53,22 @@ void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
         return load(shard, store);
       },
       [this, is_after_snapshot](StatusOr<std::unique_ptr<StateMachine>> state_machine) {
-        // A snapshot leaves a corrupt block in its file, so no further one would help.
-        if (absl::IsDataLoss(state_machine.status()) && !is_after_snapshot) {
-          return mark_damaged(state_machine.status());
-        }
-        if (absl::IsDataLoss(state_machine.status())) host_.store.invalidate_if_corrupt();
-        if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
-        driver_ = std::make_unique<StateMachineDriver>(
-            host_, shard_, raft_, log_usage_, *std::move(state_machine), record_.checkpoint);
-        driver_->start(is_after_snapshot);
-        host_.schedule_group(shard_);
+        start_state_machine(std::move(state_machine), is_after_snapshot);
       });
+}
+
+void ReplicaGroup::start_state_machine(StatusOr<std::unique_ptr<StateMachine>> state_machine,
+                                       bool is_after_snapshot) {
+  // A snapshot leaves a corrupt block in its file, so no further one would help.
+  if (absl::IsDataLoss(state_machine.status()) && !is_after_snapshot) {
+    return mark_damaged(state_machine.status());
+  }
+  if (absl::IsDataLoss(state_machine.status())) host_.store.invalidate_if_corrupt();
+  if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
+  driver_ = std::make_unique<StateMachineDriver>(host_, shard_, raft_, log_usage_,
+                                                 *std::move(state_machine), record_.checkpoint);
+  driver_->start(is_after_snapshot);
+  host_.schedule_group(shard_);
 }
 
 void ReplicaGroup::unload_state_machine() {

@@ -199,6 +199,22 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     log_budget.set_group_count(groups_.size());
   }
 
+  // The query workers are idle until a replica serves.
+  void load_at_startup(ShardId shard, LoadCallback on_loaded) override {
+    ++startup_load_count_;
+    scope_.run_in_background(
+        BackgroundQueue::kRead,
+        [load = load_state_machine, &store = store, shard] { return load(shard, store); },
+        [this, on_loaded = std::move(on_loaded)](auto result) mutable {
+          finished_startup_loads_.emplace_back(
+              [on_loaded = std::move(on_loaded), result = std::move(result)]() mutable {
+                on_loaded(std::move(result));
+              });
+          if (finished_startup_loads_.size() < startup_load_count_) return;
+          for (Task& task : std::exchange(finished_startup_loads_, {})) task();
+        });
+  }
+
   // The group is destroyed later, because its state machine may be the caller.
   void detach_group(ShardId shard) {
     detached_groups_.push_back(std::move(groups_.at(shard)));
@@ -415,6 +431,8 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   Timer apply_timer_{loop, [this] { run_scheduled_groups(); }};
   Timer group_timer_;
   Timer tick_timer_;
+  size_t startup_load_count_ = 0;
+  std::vector<Task> finished_startup_loads_;
   TaskScope scope_;
 };
 

@@ -45,7 +45,7 @@ TEST_F(ReturningPlayerTest, WaitsAtAStartingNodeThatRefusesNewLogins) {
   v1::ClientFrame frame;
   *frame.mutable_login() = login;
   player->get_connection().send(frame.SerializeAsString());
-  run_for(4s);
+  run_for(14s);
   for (const NodeId node : {NodeId(2), NodeId(3)})
     SUBSPACE_EXPECT_OK(get_cluster().restart_node(node));
   EXPECT_TRUE(wait_until([&] { return player->get_received().welcome().is_resumed(); }));

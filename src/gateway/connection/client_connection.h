@@ -62,6 +62,8 @@ class ClientConnection final : private ConnectionHandler,
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
   void advertise_addresses() { has_unsent_addresses_ = true; }
 
+  void restart_login_timeout() { receive_time_ = context_.loop.get_time(); }
+
   // True while the client reads more slowly than the server writes.
   bool is_congested() const;
   // For how long the frame that is being handled has waited for the input budget.

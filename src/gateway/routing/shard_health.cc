@@ -10,7 +10,7 @@ constexpr Duration kStallThreshold = 300ms;
 constexpr int kSamplesInMinority = 3;
 // Longer than an election, which moving to another node would not shorten.
 constexpr int kSamplesWithoutLeader = 12;
-constexpr Duration kMaxStartupTime = 20s;
+constexpr Duration kMaxStartupTime = 30s;
 
 }  // namespace
 
