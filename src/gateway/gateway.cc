@@ -33,6 +33,12 @@ constexpr uint64_t kMinSamplesBeforePacedRetries = 20;
 // A client that follows no redirects reconnects by itself, which interrupts it for longer.
 constexpr Duration kHandoverTimeout = 2s;
 
+// Keeps a connection alive until its login is resumed.
+class IdleSession final : public Session {
+  void handle_frame(const v1::ClientFrame& /*frame*/) override {}
+  size_t get_unanswered_count() const override { return 0; }
+};
+
 v1::Error make_stop_error() { return make_error(v1::UNAVAILABLE, "this node is stopping"); }
 
 v1::Error make_drain_error() { return make_error(v1::UNAVAILABLE, "this node is draining"); }
@@ -67,6 +73,7 @@ Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
                          [this] {
                            get_group_member().pressure = static_cast<float>(get_pressure_());
                            shard_health_.take_samples();
+                           resume_held_logins();
                            update_byte_budgets();
                            disconnect_unreachable_clients();
                            suggest_redirects();
@@ -169,9 +176,13 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
                            const v1::Login& login, const std::optional<Affinity>& affinity) {
   const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
   const bool is_reconnection = login.previous_login_id() != 0;
-  // In a cold start no other node is ready either, and each refusal would cost a handshake.
-  if (shard_health_.is_unreachable(shard) &&
-      !(is_reconnection && shard_health_.is_starting(shard))) {
+  // In a cold start no other node is ready either. A refusal would cost a handshake, and a landing
+  // would query its scene again for each later shard.
+  if (is_reconnection && shard_health_.is_starting()) {
+    held_logins_.push_back({connection.get_id(), identity, login});
+    return connection.start_session(std::make_unique<IdleSession>(), /*is_operator=*/false);
+  }
+  if (shard_health_.is_unreachable(shard)) {
     const bool is_paced = outage_sample_count_ >= kMinSamplesBeforePacedRetries ||
                           shard_health_.is_partial_outage(shard);
     return disconnect_unreachable_player(connection, shard, is_paced, is_reconnection);
@@ -209,6 +220,18 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
       return;
   }
   start_player_session(connection, identity, login, affinity);
+}
+
+void Gateway::resume_held_logins() {
+  std::erase_if(held_logins_, [this](const HeldLogin& held) {
+    const auto client = clients_.find(held.client_id);
+    if (client == clients_.end() || !client->second.connection->is_open()) return true;
+    ClientConnection& connection = *client->second.connection;
+    connection.restart_login_timeout();
+    if (shard_health_.is_starting()) return false;
+    admit_player(connection, held.identity, held.login, std::nullopt);
+    return true;
+  });
 }
 
 bool Gateway::move_login(ClientConnection& connection, const Identity& identity,
@@ -274,10 +297,6 @@ void Gateway::disconnect_unreachable_clients() {
                                           : is_isolated && client.connection->is_logged_in() &&
                                                 client.connection->is_awaiting_answer();
     if (!is_affected) continue;
-    if (client.shard && shard_health_.is_starting(*client.shard)) {
-      client.connection->restart_login_timeout();
-      continue;
-    }
     const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
     if (outage_sample_count_ < idle_delay && !client.connection->is_awaiting_answer()) continue;
     SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");

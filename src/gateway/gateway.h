@@ -62,6 +62,12 @@ class Gateway final : private ClientConnection::Owner {
     MonotonicTime exit_deadline = MonotonicTime::max();
   };
 
+  struct HeldLogin {
+    uint64_t client_id;
+    Identity identity;
+    v1::Login login;
+  };
+
   // What a closed connection's transport is still trying to send.
   struct LingeringOutput {
     LingeringOutput(BufferAdmission& admission, MonotonicTime time)
@@ -79,6 +85,7 @@ class Gateway final : private ClientConnection::Owner {
   // `affinity` is empty until it has been looked up.
   void admit_player(ClientConnection& connection, const Identity& identity, const v1::Login& login,
                     const std::optional<Affinity>& affinity);
+  void resume_held_logins();
   // Returns false if the connection cannot change its loop.
   bool move_login(ClientConnection& connection, const Identity& identity, const v1::Login& login,
                   const Affinity& affinity, size_t loop_index);
@@ -126,6 +133,8 @@ class Gateway final : private ClientConnection::Owner {
   // Consecutive samples in which some shard was unreachable.
   uint64_t outage_sample_count_ = 0;
   std::map<uint64_t, Client> clients_;
+  // The reconnections that wait while ShardHealth::is_starting().
+  std::deque<HeldLogin> held_logins_;
   std::deque<LingeringOutput> lingering_outputs_;
   uint64_t next_client_id_ = 1;
   // The last client that suggest_redirects() visited.

@@ -10,19 +10,25 @@ constexpr Duration kStallThreshold = 300ms;
 constexpr int kSamplesInMinority = 3;
 // Longer than an election, which moving to another node would not shorten.
 constexpr int kSamplesWithoutLeader = 12;
-constexpr Duration kMaxStartupTime = 30s;
+// A shard that is later than the first by more than this is probably down.
+constexpr Duration kMaxStartupSkew = 5s;
 
 }  // namespace
 
 void ShardHealth::take_samples() {
-  ++sample_count_;
+  size_t attached_count = 0;
   for (size_t index = 0; index < stalled_sample_counts_.size(); ++index) {
-    if (dependencies_.shards.is_attached(ShardId(index))) was_attached_[index] = true;
+    if (dependencies_.shards.is_attached(ShardId(index))) ++attached_count;
     const bool is_stalled =
         dependencies_.shards.get_time_since_progress(ShardId(index)) > kStallThreshold;
     int& count = stalled_sample_counts_[index];
     count = is_stalled ? std::min(count + 1, kSamplesWithoutLeader) : 0;
   }
+  if (!is_starting()) return;
+  remaining_startup_time_ -= kSampleInterval;
+  if (attached_count > 0)
+    remaining_startup_time_ = std::min(remaining_startup_time_, kMaxStartupSkew);
+  if (attached_count == stalled_sample_counts_.size()) remaining_startup_time_ = 0s;
 }
 
 bool ShardHealth::is_unreachable(ShardId shard) const {
@@ -30,10 +36,6 @@ bool ShardHealth::is_unreachable(ShardId shard) const {
   const Router& router = dependencies_.router;
   return (count >= kSamplesInMinority && router.get_serving_nodes(shard).size() < 2) ||
          (count >= kSamplesWithoutLeader && !router.find_leader(shard));
-}
-
-bool ShardHealth::is_starting(ShardId shard) const {
-  return !was_attached_[shard.value] && sample_count_ < kMaxStartupTime / kSampleInterval;
 }
 
 bool ShardHealth::is_partial_outage(ShardId shard) const {

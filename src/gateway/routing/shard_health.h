@@ -12,26 +12,26 @@ class ShardHealth {
   static constexpr Duration kSampleInterval = 100ms;
 
   explicit ShardHealth(const GatewayDependencies& dependencies)
-      : dependencies_(dependencies),
-        stalled_sample_counts_(dependencies.settings.shard_count()),
-        was_attached_(dependencies.settings.shard_count()) {}
+      : dependencies_(dependencies), stalled_sample_counts_(dependencies.settings.shard_count()) {}
 
   // Call it every kSampleInterval. Counting samples instead of time keeps a stall of this node's
   // own loop from looking like a partition.
   void take_samples();
   bool is_unreachable(ShardId shard) const;
-  // This node has just started and has yet to reach `shard`, whose replicas are probably loading.
-  bool is_starting(ShardId shard) const;
+  // This node has just started and has yet to reach some shard, whose replicas are probably
+  // loading.
+  bool is_starting() const { return remaining_startup_time_ > 0s; }
   // `shard` lacks a quorum while others commit, so another node would probably not reach it either.
   bool is_partial_outage(ShardId shard) const;
   // Every shard is unreachable, as on a node that is partitioned or fenced.
   bool is_node_isolated() const;
 
  private:
+  static constexpr Duration kMaxStartupTime = 30s;
+
   const GatewayDependencies& dependencies_;
   std::vector<int> stalled_sample_counts_;
-  std::vector<bool> was_attached_;
-  int64_t sample_count_ = 0;
+  Duration remaining_startup_time_ = kMaxStartupTime;
 };
 
 }  // namespace subspace

@@ -33,6 +33,18 @@ TEST_F(ReplicaHostTest, ReplicaAnnouncesLagWhileItAppliesNoEntries) {
   EXPECT_TRUE(cluster.run_until([&] { return !is_lagging(); }));
 }
 
+TEST_F(ReplicaHostTest, RestartedNodeStartsAllItsStateMachinesTogether) {
+  cluster.stop_node(kNode3);
+  ASSERT_TRUE(cluster.start_node(kNode3).ok());
+  const auto count_started = [&] {
+    return std::ranges::count_if(cluster.histories, [&](const auto& entry) {
+      return cluster.find_state_machine(kNode3, entry.first) != nullptr;
+    });
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return count_started() > 0; }));
+  EXPECT_EQ(count_started(), 3);
+}
+
 TEST(ReplicaHostFoundingTest, PreferredLeadersAreElectedBeforeAnElectionTimeout) {
   ReplicationTestCluster cluster(1, 12);
   cluster.run_for(400ms);
