@@ -28,6 +28,7 @@
 | [client-transport](decisions/client-transport.md) | The transport to clients |
 | [cluster-copies](decisions/cluster-copies.md) | A copy of a cluster beside the original |
 | [cluster-name](decisions/cluster-name.md) | An empty node joins only the cluster that its configuration names |
+| [cold-start](decisions/cold-start.md) | A cold start with every player waiting |
 | [compiler-options](decisions/compiler-options.md) | Compiler options |
 | [crew-affinity](decisions/crew-affinity.md) | Serving a crew from one gateway |
 | [crowd-isolation](decisions/crowd-isolation.md) | Isolating a crowd |
