@@ -99,8 +99,7 @@ def small_cluster():
         yield cluster
 
 
-@pytest.mark.parametrize("byte_count", [70_000, pytest.param(2 << 20, marks=pytest.mark.xfail(
-    raises=AssertionError, reason="a client with a full receive window cannot show its activity"))])
+@pytest.mark.parametrize("byte_count", [70_000, 2 << 20])
 async def test_paused_upload_ends_the_warp_of_a_silent_client_only(small_cluster, byte_count):
     async with (connect_slow_player(small_cluster) as active,
                 connect_slow_player(small_cluster, max_bytes=100_000) as silent,

@@ -19,7 +19,8 @@ SpeculativeUpload::SpeculativeUpload(BufferAdmission& admission, size_t max_fram
       start_time_(now),
       progress_time_(now) {}
 
-bool SpeculativeUpload::record_progress(uint64_t received_bytes, MonotonicTime now) {
+bool SpeculativeUpload::record_progress(uint64_t received_bytes, bool may_be_slow,
+                                        MonotonicTime now) {
   if (is_reading_) reading_duration_ += now - progress_time_;
   progress_time_ = now;
   const size_t byte_count = received_bytes - initial_received_bytes_;
@@ -30,7 +31,7 @@ bool SpeculativeUpload::record_progress(uint64_t received_bytes, MonotonicTime n
   const Duration max_duration =
       kGracePeriod + Duration(1s) * static_cast<int64_t>(byte_count) / kMinBytesPerSecond;
   // A finished frame becomes unanswered requests, so slow shards must stop these uploads too.
-  is_reading_ = reading_duration_ <= max_duration &&
+  is_reading_ = (may_be_slow || reading_duration_ <= max_duration) &&
                 admission.get_used_bytes(BufferPool::kSpeculativeInput) +
                         admission.get_unanswered_bytes() + remaining_bytes <=
                     admission.get_capacity_bytes(BufferPool::kSpeculativeInput);

@@ -16,9 +16,9 @@ class SpeculativeUpload {
   SpeculativeUpload(BufferAdmission& admission, size_t max_frame_bytes, uint64_t received_bytes,
                     MonotonicTime now);
 
-  // Returns whether the connection may read on: the client has been fast, and the rest of its frame
-  // fits.
-  bool record_progress(uint64_t received_bytes, MonotonicTime now);
+  // Returns whether the connection may read on: the client has been fast or `may_be_slow`, and the
+  // rest of its frame fits.
+  bool record_progress(uint64_t received_bytes, bool may_be_slow, MonotonicTime now);
   // For how long the node has not read the frame.
   Duration get_paused_duration(MonotonicTime now) const {
     return (is_reading_ ? progress_time_ : now) - start_time_ - reading_duration_;

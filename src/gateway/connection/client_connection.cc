@@ -386,7 +386,8 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
   if (unanswered_count == 0) unanswered_bytes_ = 0;
   const bool is_upload_paused =
       speculative_upload_ != nullptr &&
-      !speculative_upload_->record_progress(transport_->get_received_bytes(), now);
+      !speculative_upload_->record_progress(transport_->get_received_bytes(),
+                                            session_->has_open_ended_warp(), now);
   // Many small requests and replies can exhaust a budget too. That stops only those who use it.
   const bool awaits_budget =
       is_upload_paused ||

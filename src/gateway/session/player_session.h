@@ -24,6 +24,9 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void handle_frame(const v1::ClientFrame& frame) override;
   void handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) override;
   void on_partial_frame() override { link_->report_activity(); }
+  bool has_open_ended_warp() const override {
+    return get_clock().is_open_ended && get_clock().is_warping(get_log_time());
+  }
   void on_large_frame(size_t byte_count) override;
   size_t get_unanswered_count() const override;
   std::optional<Affinity> find_affinity() const override;

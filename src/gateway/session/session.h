@@ -22,6 +22,8 @@ class Session {
   virtual void handle_updates(std::span<const UpdateRequest> /*requests*/, MonotonicTime /*now*/) {}
   // More bytes of an incomplete frame have arrived.
   virtual void on_partial_frame() {}
+  // Such a warp ends unless the client's bytes keep arriving.
+  virtual bool has_open_ended_warp() const { return false; }
   // Precedes handle_frame() for a frame of several kilobytes or more.
   virtual void on_large_frame(size_t /*byte_count*/) {}
   virtual size_t get_unanswered_count() const = 0;
