@@ -34,6 +34,7 @@ class GatewayPool {
 
   bool is_empty() const { return members_.empty(); }
   uint64_t get_player_count() const { return player_count_; }
+  size_t get_loop_count() const { return loop_count_; }
   bool contains(NodeId node) const { return find_member(node) != nullptr; }
   // True if every node is a member; or with at least as many gateway loops as other nodes, on at
   // least three machines.

@@ -81,8 +81,8 @@ double RedirectPolicy::estimate_player_share() const {
     return 1.0 / static_cast<double>(std::max<size_t>(context_.addresses.size(), 1));
   const uint64_t player_count = std::max<uint64_t>(context_.statistics.player_count, 1);
   // A loop with few players must not wait long for each.
-  constexpr double kMinShare = 0.01;
-  return std::max(kMinShare,
+  const double min_share = std::max(0.01, 1 / static_cast<double>(pool_.get_loop_count()));
+  return std::max(min_share,
                   static_cast<double>(player_count) /
                       static_cast<double>(std::max(pool_.get_player_count(), player_count)));
 }
