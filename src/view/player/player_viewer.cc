@@ -10,6 +10,8 @@ namespace {
 
 // A landing any later than this after the warp's end has another cause.
 constexpr Milliseconds kMaxPreloadAge = 2s;
+// In universe time.
+constexpr Milliseconds kMaxShortWarp = 1min;
 // In real time, between two readings of the tracked vessels while the view is suspended.
 constexpr Milliseconds kSamplingInterval = 400ms;
 constexpr Milliseconds kFrameJitter = 40ms;
@@ -178,16 +180,20 @@ void PlayerViewer::update_view(RefreshDepth depth, Milliseconds frame_interval) 
 void PlayerViewer::suspend_view() {
   if (!is_suspended()) {
     state_ = is_landing() ? State::kLandingSuspended : State::kSuspended;
+    if (view_ && view_->get_table()) previous_table_ = view_->get_table();
     view_.reset();
-    previous_table_.reset();
   }
+  // After a short warp the player is probably still in the crowd, whose scene is slow to load.
+  if (previous_table_ && !(previous_table_->is_large() &&
+                           clock_.stop_time - previous_table_->get_time() < kMaxShortWarp))
+    previous_table_.reset();
   const ClusterTime now = host_.get_log_time();
-  const bool is_ending = now + kPreloadLead >= clock_.get_warp_end();
+  const bool is_ending = now + get_preload_lead() >= clock_.get_warp_end();
   if (view_ && (!is_ending || view_->get_time() != clock_.stop_time)) view_.reset();
   if (!is_ending) return;
   if (!view_) {
     view_ = create_view(focus_);
-    view_->prefer_short_scene();
+    if (!previous_table_) view_->prefer_short_scene();
   }
   view_->refresh({.time = clock_.stop_time, .log_time = now});
 }

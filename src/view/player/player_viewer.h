@@ -71,9 +71,6 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
     bool needs_new_barrier = false;
   };
 
-  // The scene of a warp's end is opened this long before it.
-  static constexpr Milliseconds kPreloadLead = 300ms;
-
   // What a frame may carry now.
   struct OutputPlan {
     ViewHeader header;
@@ -113,6 +110,8 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
 
   void update_view(RefreshDepth depth, Milliseconds frame_interval);
   void suspend_view();
+  // The scene of a warp's end is opened this long before it.
+  Milliseconds get_preload_lead() const { return previous_table_ ? 1500ms : 300ms; }
   void update_prepared_landing();
 
   OutputPlan plan_output(UniverseTime time);
@@ -160,7 +159,8 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   Waiter completeness_waiter_;
 
   v1::Focus focus_;
-  // Keeps the scene and the versions of the view before a landing, which may share them.
+  // Keeps the scene and the versions of the view before a landing, which may share them. During
+  // a warp, it is null unless it is large and the warp is short.
   std::shared_ptr<SceneTable> previous_table_;
 };
 

@@ -146,7 +146,7 @@ ClusterTime PlayerViewer::get_wake_time(ClusterTime now) const {
   if (is_warping_) {
     const ClusterTime warp_end = clock_.rate > 1 ? clock_.get_warp_end() : now;
     include_future(clock_.start_cluster_time);
-    include_future(warp_end - kPreloadLead);
+    include_future(warp_end - get_preload_lead());
     include(warp_end);
   }
   if (is_frame_requested_ && !is_landing_pending()) {

@@ -420,6 +420,24 @@ TEST_F(ViewerTest, FastWarpSuspendsTheViewButNotTracking) {
   EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship));
 }
 
+TEST_F(ViewerTest, LargeSceneIsKeptDuringAShortWarpOnly) {
+  const Motion motion = get_current_motion(ship);
+  for (int index = 0; index < 1100; ++index) launch_vessel(motion);
+  simulation.run_for(2s);
+  const uint64_t query_count = sum_statistic(&SceneStatistics::scene_query_count);
+  player.start_warp(5, 12s);
+  ASSERT_TRUE(wait_for_status(v1::VIEW_STATUS_SUSPENDED, 100ms));
+  ASSERT_TRUE(wait_for_status(v1::VIEW_STATUS_COMPLETE, 3s));
+  EXPECT_EQ(player.view.size(), 256);
+  EXPECT_EQ(sum_statistic(&SceneStatistics::scene_query_count), query_count);
+
+  player.start_warp(100, 10min);
+  simulation.run_for(3s);
+  EXPECT_EQ(sum_statistic(&SceneStatistics::member_count), 0);
+  ASSERT_TRUE(wait_for_status(v1::VIEW_STATUS_COMPLETE, 4s));
+  EXPECT_EQ(player.view.size(), 256);
+}
+
 TEST_F(ViewerTest, FastWarpThatIsReplacedBeforeARefreshEndsWithALanding) {
   player.max_log_time = player.get_log_time();
   simulation.run_for(50ms);
