@@ -1,5 +1,6 @@
 #include "replication/checkpoint_scheduler.h"
 
+#include "common/path_counter.h"
 #include "replication/replica_group.h"
 
 namespace subspace {
@@ -60,13 +61,22 @@ void CheckpointScheduler::run_step() {
     return;
   }
   ReplicaGroup* group = host_.find_group(remaining_shards_.back());
+  // The step would otherwise rewrite all entries of that early checkpoint, up to tens of megabytes.
+  if (group && group->is_checkpointing() && !std::exchange(is_step_deferred_, true)) {
+    SUBSPACE_COUNT_PATH("checkpoint_step_deferred");
+    return run_after_store_work([this] { run_step(); });
+  }
+  is_step_deferred_ = false;
   remaining_shards_.pop_back();
   const size_t retained_bytes =
       current_requests_.empty() ? kMaxPeriodicRetainedBytes : host_.options.retained_log_bytes;
   if (group && !group->checkpoint_and_rewrite_log(retained_bytes)) first_needed_segment_.reset();
-  // The queue is ordered, so this completes after the checkpoint, even if the group is removed.
-  host_.loop.run_in_background(
-      BackgroundQueue::kStore, [] {}, scope_.guard([this] { finish_step(); }));
+  run_after_store_work([this] { finish_step(); });
+}
+
+// The queue is ordered, so `task` runs after a group's checkpoint, even if the group is removed.
+void CheckpointScheduler::run_after_store_work(Task task) {
+  host_.loop.run_in_background(BackgroundQueue::kStore, [] {}, scope_.guard(std::move(task)));
 }
 
 // While replicas load, nothing else syncs the entries that the steps rewrite.

@@ -23,6 +23,7 @@ class CheckpointScheduler {
   Duration choose_cycle_duration();
   void schedule_step();
   void run_step();
+  void run_after_store_work(Task task);
   void finish_step();
   void finish_cycle();
 
@@ -31,6 +32,7 @@ class CheckpointScheduler {
   std::optional<SegmentNumber> first_needed_segment_;
   std::vector<ShardId> remaining_shards_;
   bool has_had_groups_ = false;
+  bool is_step_deferred_ = false;
   Duration step_interval_{};
   MonotonicTime next_step_time_;
   std::vector<Task> current_requests_;

@@ -69,6 +69,7 @@ class ReplicaGroup {
 
   bool needs_snapshot(const SnapshotMetadata& snapshot) const;
   // False while background work reads or writes the replica's records.
+  bool is_checkpointing() const { return checkpointing_bytes_ > 0; }
   bool is_store_idle() const { return !is_store_busy_; }
   // Replaces the replica's data by the staged `snapshot`. Requires the two conditions above.
   void install_snapshot(const SnapshotMetadata& snapshot, Task on_installed);
