@@ -6,7 +6,7 @@ namespace subspace {
 
 Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime low_watermark) const {
   size_t count = count_entries_until(time);
-  Selection selection{.next_stamp = count == 0 ? absent_until_ : entries_[count - 1].next_stamp};
+  Selection selection{.next_stamp = get_known_end(count)};
   if (selection.next_stamp <= time) return selection;
   for (; count > 0; --count) {
     const HeldVersionPtr& version = entries_[count - 1].version;
@@ -21,16 +21,19 @@ Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime low_
   return selection;
 }
 
-std::optional<UniverseTime> Timeline::find_gap(UniverseTime time) const {
-  const size_t count = count_entries_until(time);
-  const UniverseTime known_until = count == 0 ? absent_until_ : entries_[count - 1].next_stamp;
-  return time < known_until ? std::nullopt : std::optional(known_until);
+std::optional<UniverseTime> Timeline::find_gap(UniverseTime start, UniverseTime end) const {
+  size_t count = count_entries_until(start);
+  UniverseTime known_until = get_known_end(count);
+  // Of the versions with one stamp, the last is in effect.
+  while (count < entries_.size() && entries_[count].stamp <= known_until && known_until <= end)
+    known_until = entries_[count++].next_stamp;
+  return end < known_until ? std::nullopt : std::optional(known_until);
 }
 
 bool Timeline::may_have_event(uint64_t sequence, UniverseTime time) const {
-  if (find_gap(time)) return true;
-  for (size_t count = count_entries_until(time);
-       count > 0 && entries_[count - 1].sequence > sequence; --count) {
+  size_t count = count_entries_until(time);
+  if (get_known_end(count) <= time) return true;
+  for (; count > 0 && entries_[count - 1].sequence > sequence; --count) {
     const Entry& entry = entries_[count - 1];
     if (entry.event_sequence <= sequence) return false;
     if (entry.version->is_event || entry.first_sequence != entry.sequence ||

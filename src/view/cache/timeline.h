@@ -31,8 +31,8 @@ class Timeline {
 
   // The newest version stamped at or before `time` whose pair time is below `low_watermark`.
   Selection select_version(UniverseTime time, ClusterTime low_watermark) const;
-  // The start of the gap that contains `time`, if there is one.
-  std::optional<UniverseTime> find_gap(UniverseTime time) const;
+  // The start of the first gap that contains a time from `start` up to and including `end`.
+  std::optional<UniverseTime> find_gap(UniverseTime start, UniverseTime end) const;
   // Whether version `sequence` is held, and known to be in effect until exactly `next_stamp`.
   bool holds_range(uint64_t sequence, UniverseTime next_stamp) const;
   // Whether an event may lie after `sequence` and at or before `time`.
@@ -92,6 +92,10 @@ class Timeline {
   };
 
   size_t count_entries_until(UniverseTime time) const;
+  // The first `count` entries, or the absence before all, are known to be in effect until then.
+  UniverseTime get_known_end(size_t count) const {
+    return count == 0 ? absent_until_ : entries_[count - 1].next_stamp;
+  }
   bool follows_previous_entry(size_t index) const;
   // For a version that is to follow the first `index` entries.
   Entry make_entry(size_t index, HeldVersionPtr version, MonotonicTime expiry) const;

@@ -162,11 +162,11 @@ void CursorTable::look_ahead(UniverseTime end_time) {
 void CursorTable::fetch_ahead(const Row& row) {
   if (row.change_time > look_ahead_end_) return;
   context_.cache.retain_for_replay(*row.vessel, time_);
-  for (const UniverseTime needed_time : {row.change_time, look_ahead_end_}) {
-    if (const std::optional<UniverseTime> gap = row.vessel->timeline.find_gap(needed_time))
-      return context_.cache.fetch_versions(*row.vessel, std::max(*gap, row.change_time),
-                                           {.has_low_priority = is_degraded_ || is_large()});
-  }
+  const UniverseTime start = std::max(row.change_time, time_);
+  const std::optional<UniverseTime> gap = row.vessel->timeline.find_gap(start, look_ahead_end_);
+  if (!gap) return;
+  context_.cache.fetch_versions(*row.vessel, std::max(*gap, start),
+                                {.has_low_priority = is_degraded_ || is_large()});
 }
 
 bool CursorTable::may_have_event(const Row& row) const {

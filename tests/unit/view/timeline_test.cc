@@ -55,6 +55,11 @@ TEST(TimelineTest, OverlappingRunsYieldExactlyTheirVersionsAndEvents) {
         const Timeline::Selection selection = timeline.select_version(time, kEndOfClusterTime);
         ASSERT_EQ(selection.is_exact, is_held[index]);
         if (!is_held[index]) continue;
+        const size_t gap_index =
+            std::find(is_held.begin() + static_cast<ptrdiff_t>(index), is_held.end(), false) -
+            is_held.begin();
+        ASSERT_EQ(timeline.find_gap(time, get_stamp(index + 10)),
+                  gap_index <= index + 10 ? std::optional(get_stamp(gap_index)) : std::nullopt);
         ASSERT_EQ(selection.version, history[index].get());
         ASSERT_EQ(selection.next_stamp, get_stamp(index + 1));
         // Each earlier version is the one that a table may still show.
