@@ -1,7 +1,6 @@
 #include "scene/loading/radius_search.h"
 
 #include <cmath>
-#include <utility>
 
 #include "common/path_counter.h"
 
@@ -13,15 +12,23 @@ constexpr int kMaxQueryCount = 6;
 constexpr double kMinFill = 0.85;
 constexpr double kMaxFill = 1.4;
 constexpr double kMinUsefulRadiusM = 1;
+// Of the contacts of a larger radius.
+constexpr double kMaxRemainingShare = 0.9;
 constexpr size_t kRaisedLimitFactor = 3;
 
 }  // namespace
 
+bool RadiusSearch::is_limit_unattainable(const SceneContacts& result) const {
+  const auto count = static_cast<double>(result.contacts.size());
+  if (result.radius_m < kMinUsefulRadiusM) return result.contacts.size() >= member_limit_;
+  return query_count_ > 0 && count > kMaxFill * static_cast<double>(member_limit_) &&
+         count > kMaxRemainingShare * static_cast<double>(contacts_.size());
+}
+
 void RadiusSearch::add_result(SceneContacts result) {
-  if (std::exchange(may_raise_limit_, false) && result.radius_m < kMinUsefulRadiusM &&
-      result.contacts.size() >= member_limit_) {
+  if (may_raise_limit_ && is_limit_unattainable(result)) {
     SUBSPACE_COUNT_PATH("scene_limit_raised");
-    member_limit_ = kRaisedLimitFactor * result.contacts.size();
+    *this = {full_radius_m_, kRaisedLimitFactor * result.contacts.size(), false};
     return;
   }
   const auto member_limit = static_cast<double>(member_limit_);

@@ -12,12 +12,13 @@ namespace subspace {
 // far fewer, unless it has the full radius. Each query itself stops at the vessels that are nearest
 // at the start, so a second one is needed only if many others arrive during the window.
 //
-// In the past of a crowd under thrust, more tubes than that may contain the centre. No view fits
+// In the past of a crowd under thrust, more tubes than that may come near the centre. No view fits
 // into the result, so the search starts again with a limit that is a multiple of their number.
 class RadiusSearch {
  public:
   RadiusSearch(double radius_m, size_t member_limit, bool may_raise_limit)
-      : member_limit_(std::max<size_t>(member_limit, 1)),
+      : full_radius_m_(radius_m),
+        member_limit_(std::max<size_t>(member_limit, 1)),
         may_raise_limit_(may_raise_limit),
         next_radius_m_(radius_m),
         radius_m_(radius_m) {}
@@ -31,11 +32,14 @@ class RadiusSearch {
     contacts_.insert(contacts_.end(), contacts.begin(), contacts.end());
   }
 
-  // The best result so far. No later one has a larger radius.
+  // Of the best result so far. The next query has no larger radius.
   double get_radius() const { return radius_m_; }
   std::vector<VesselContact>& get_contacts() { return contacts_; }
 
  private:
+  bool is_limit_unattainable(const SceneContacts& result) const;
+
+  double full_radius_m_;
   size_t member_limit_;
   bool may_raise_limit_;
   std::optional<double> next_radius_m_;

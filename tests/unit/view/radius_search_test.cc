@@ -28,6 +28,16 @@ TEST(RadiusSearchTest, RaisesOnceALimitThatNoRadiusMeets) {
   EXPECT_EQ(search.get_contacts().size(), 6000);
 }
 
+TEST(RadiusSearchTest, RaisesTheLimitIfASmallerRadiusKeepsTheContacts) {
+  for (const auto& [second_count, expected_limit] : {std::pair(1950, 5850), std::pair(900, 512)}) {
+    RadiusSearch search(kFullRadiusM, 512, /*may_raise_limit=*/true);
+    search.add_result(make_result(50, 2000));
+    search.add_result(make_result(search.get_next_radius().value(), second_count));
+    EXPECT_EQ(search.get_member_limit(), expected_limit);
+    EXPECT_GE(search.get_radius(), search.get_next_radius().value());
+  }
+}
+
 TEST(RadiusSearchTest, KeepsTheLimitOverBudgetOrWithAUsefulRadius) {
   for (const auto& [may_raise_limit, radius_m] : {std::pair(false, 0.0), std::pair(true, 300.0)}) {
     RadiusSearch search(kFullRadiusM, 512, may_raise_limit);
