@@ -23,6 +23,7 @@
 | [checkpoint-rate](decisions/checkpoint-rate.md) | The rate of checkpoints, the log's stalls, and the length of rounds |
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
+| [loop-stalls](decisions/loop-stalls.md) | What stalls the loops in `combined_machine_loss` |
 | [python-on-the-core](decisions/python-on-the-core.md) | Prototypes of a Python SDK on the core, and what the move needs |
 | [client-failover](decisions/client-failover.md) | Client failover |
 | [client-transport](decisions/client-transport.md) | The transport to clients |
@@ -70,6 +71,7 @@
 | [propagation](decisions/propagation.md) | Propagation that replicas can agree on |
 | [raft](decisions/raft.md) | The Raft core |
 | [reference-time](decisions/reference-time.md) | The reference time and lead limits |
+| [replays-of-crowds](decisions/replays-of-crowds.md) | Landing in the past of a crowd |
 | [replication](decisions/replication.md) | Hosting many Raft groups on one event loop |
 | [request-deduplication](decisions/request-deduplication.md) | Request deduplication |
 | [restart-rule](decisions/restart-rule.md) | The restart rule |

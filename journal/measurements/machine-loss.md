@@ -26,3 +26,16 @@ A seventh run traced the commit loops during the split alone. A run of `mass_log
 - **TLS** is about 0.35 ms of a login's 0.8 ms at the gateway, by the profile's share of OpenSSL.
 
 A wrong guess: we expected the bots' record to be their extra cost in checked runs. Writing it is 5% of a worker's event loop.
+
+## Runs with the stall probe
+
+The whole scenario at full size, on 21 + 11 CPUs, without profile guidance. All but the first had the [probe](../decisions/loop-stalls.md#method).
+
+| commit | host | cores before the storm; in all | write gap, view gap | worst window's p99, ms: `update_ack`, `update_delivery`, `landing` | degraded | note |
+|---|---|---|---|---|---|---|
+| a9193786 | Intel | 7.6; 10.3 | 1.7 s, 3.9 s | **40, 113, 311** | 0.18% | Three waits missed. The survivors' gateway loops were 66 to 72% busy. |
+| a9193786 | AMD | 9.2; 12.2 | **2.4 s, 5.4 s** | **164, 258, 803** | 0.57% | Seven waits missed, at 87%. |
+| 3295b44f | Intel | | | | | **No report:** the check outlasted our timeout, and other programs disturbed the first 10 s. From 107 s on, no second had over 6.2% late acknowledgements, but up to 44% of its landings were late. |
+| 2e6b3dcc, with the kept scenes | AMD | 10.8; 13.1 | **3.0 s, 6.8 s** | **98, 2,359, 836** | 2% | Nine waits missed, two of them before the storm. The bots lagged 100 ms while 60% busy, so the host was slow and uneven. |
+
+The same load takes 7.6 to 10.8 cores on these hosts, and the outcome follows that.
