@@ -74,7 +74,7 @@ play: build-quick
 	scripts/with-sdk-tools scripts/build-sdks typescript
 	scripts/with-sdk-tools node examples/browser/start.ts build/release/bin/subspace
 
-bench-sdks: build-quick sdks
+bench-sdks: sdks
 	scripts/with-sdk-tools tests/conformance/build-drivers
 	PYTHONPATH=clients/python:tests/python /usr/bin/python3 tests/conformance/benchmark_decoding.py
 

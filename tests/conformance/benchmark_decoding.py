@@ -14,14 +14,13 @@ import random
 import time
 from pathlib import Path
 
-import websockets
-
 from browser import run_browser, serve_directory
 from driver import Driver, wait_until
-from local_cluster import make_vessel, run_cluster
+from local_cluster import make_vessel
 from scripted_node import ScriptedNode
 from sdks import BUILD_ROOT, SDKS
 from subspace import messages as v1
+from subspace.orbit import load_solar_system
 
 VESSEL_COUNT = 256
 FRAME_INTERVAL_MS = 50
@@ -176,17 +175,6 @@ async def measure_control(welcome, frame_count):
     return results
 
 
-async def fetch_welcome(cluster):
-    address = cluster.manifest["nodes"][0]["websocket_address"]
-    async with websockets.connect(f"ws://{address}") as link:
-        login = v1.Login(protocol_version=1, token=cluster.sign_player_token(), client_id=1,
-                         declines_redirect=True, requests_bodies=True)
-        await link.send(v1.ClientFrame(login=login).SerializeToString())
-        while not (frame := v1.ServerFrame.FromString(await link.recv())).HasField("welcome"):
-            pass
-        return frame.welcome
-
-
 def print_row(name, results):
     print(f"| {name} |", *(f"{thread_ms:.2f} / {tree_ms:.2f} |" for thread_ms, tree_ms in results),
           flush=True)
@@ -198,8 +186,8 @@ async def main():
                         choices=[*(sdk.name for sdk in SDKS), CONTROL_NAME])
     parser.add_argument("--frame-count", type=int, default=200)
     arguments = parser.parse_args()
-    with run_cluster(has_tls=False) as cluster:
-        welcome = await fetch_welcome(cluster)
+    bodies = [v1.Body(**vars(body)) for body in load_solar_system().bodies.values()]
+    welcome = v1.Welcome(protocol_version=1, player_id=1, bodies=bodies)
     print("| SDK | empty frame, ms | 256 updates | and located |\n|---|---|---|---|")
     for sdk in SDKS:
         if not arguments.sdk or sdk.name in arguments.sdk:
