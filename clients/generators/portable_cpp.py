@@ -13,6 +13,7 @@ _TYPES = {"double": "double", "bool": "bool", "string": "std::string", "bytes": 
 _CODECS = {"double": "Fixed", "fixed32": "Fixed", "fixed64": "Fixed", "sfixed64": "Fixed",
            "sint32": "ZigZag", "sint64": "ZigZag", "string": "Text", "bytes": "Bytes",
            "message": "Nested"}
+_INLINE_MESSAGES = ("Motion", "VesselState")
 
 
 def get_type(field: Field) -> str:
@@ -25,6 +26,10 @@ def get_codec(field: Field) -> str:
 
 def is_object(field: Field) -> bool:
     return field.type in ("string", "bytes", "message")
+
+
+def is_inline(field: Field) -> bool:
+    return field.type_path[-1] in _INLINE_MESSAGES
 
 
 def declare_repeated_accessors(field: Field) -> Iterator[str]:
@@ -49,8 +54,9 @@ def declare_singular_accessors(field: Field) -> Iterator[str]:
         on_clear = f"if (has_{name}()) clear_{field.oneof}();"
     elif field.type == "message":
         yield f"bool has_{name}() const {{ return {name}_.has_value(); }}"
-        yield f"{value}* release_{name}() {{ return {name}_.release(); }}"
-        yield f"void set_allocated_{name}({value}* value) {{ {name}_.reset(value); }}"
+        if not is_inline(field):
+            yield f"{value}* release_{name}() {{ return {name}_.release(); }}"
+            yield f"void set_allocated_{name}({value}* value) {{ {name}_.reset(value); }}"
     elif field.has_presence:
         yield f"bool has_{name}() const {{ return is_{name}_set_; }}"
         on_set = f"is_{name}_set_ = true;"
@@ -70,7 +76,8 @@ def declare_member(field: Field) -> Iterator[str]:
     if field.is_repeated:
         yield f"portable::RepeatedField<{get_type(field)}> {field.name}_;"
     elif field.type == "message":
-        yield f"portable::MessageField<{get_type(field)}> {field.name}_;"
+        template = "InlineField" if is_inline(field) else "MessageField"
+        yield f"portable::{template}<{get_type(field)}> {field.name}_;"
     else:
         yield f"{get_type(field)} {field.name}_{{{field.default}}};"
         if field.has_presence and not field.oneof:

@@ -25,24 +25,25 @@ bool Message::merge_bytes(std::string_view bytes) {
 
 void Message::append_bytes(std::string& output) const {
   append_fields(output);
-  output.append(unknown_fields_);
+  if (unknown_fields_.has_value()) output.append(unknown_fields_.get());
 }
 
 bool Message::keep_unknown_field(uint64_t tag, ByteReader& input) {
   if (tag >> 3 == 0 || tag > std::numeric_limits<uint32_t>::max()) return false;
-  append_varint(unknown_fields_, tag);
+  std::string& output = unknown_fields_.get_mutable();
+  append_varint(output, tag);
   switch (tag & 7) {
     case kVarint:
-      append_varint(unknown_fields_, input.read_varint());
+      append_varint(output, input.read_varint());
       return true;
     case kFixed64:
-      unknown_fields_.append(input.read_bytes(sizeof(uint64_t)));
+      output.append(input.read_bytes(sizeof(uint64_t)));
       return true;
     case kLengthDelimited:
-      append_length_prefixed(unknown_fields_, input.read_length_prefixed());
+      append_length_prefixed(output, input.read_length_prefixed());
       return true;
     case kFixed32:
-      unknown_fields_.append(input.read_bytes(sizeof(uint32_t)));
+      output.append(input.read_bytes(sizeof(uint32_t)));
       return true;
     default:
       return false;

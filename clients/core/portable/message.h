@@ -14,6 +14,41 @@
 
 namespace subspace::portable {
 
+template <typename Value>
+const Value& get_default() {
+  static const Value kInstance;
+  return kInstance;
+}
+
+// An optional nested message or string, with value semantics.
+template <typename Nested>
+class MessageField {
+ public:
+  MessageField() = default;
+  MessageField(const MessageField& other)
+      : value_(other.value_ ? std::make_unique<Nested>(*other.value_) : nullptr) {}
+  MessageField(MessageField&&) = default;
+  MessageField& operator=(MessageField&&) = default;
+  // Reuses the storage, because the view copies each update over the one before it.
+  MessageField& operator=(const MessageField& other) {
+    if (other.value_) {
+      get_mutable() = *other.value_;
+    } else {
+      value_.reset();
+    }
+    return *this;
+  }
+
+  bool has_value() const { return value_ != nullptr; }
+  const Nested& get() const { return value_ ? *value_ : get_default<Nested>(); }
+  Nested& get_mutable() { return value_ ? *value_ : *(value_ = std::make_unique<Nested>()); }
+  Nested* release() { return value_.release(); }
+  void reset(Nested* value) { value_.reset(value); }
+
+ private:
+  std::unique_ptr<Nested> value_;
+};
+
 class Message {
  public:
   std::string SerializeAsString() const;
@@ -38,16 +73,14 @@ class Message {
   virtual bool merge_field(uint64_t tag, ByteReader& input) = 0;
   virtual void append_fields(std::string& output) const = 0;
 
-  std::string unknown_fields_;
+  // Nearly always absent.
+  MessageField<std::string> unknown_fields_;
 };
 
 template <typename Derived>
 class TypedMessage : public Message {
  public:
-  static const Derived& default_instance() {
-    static const Derived kInstance;
-    return kInstance;
-  }
+  static const Derived& default_instance() { return get_default<Derived>(); }
 
   void Clear() { static_cast<Derived&>(*this) = Derived(); }
   void MergeFrom(const Derived& other) { merge_bytes(other.SerializeAsString()); }
@@ -60,40 +93,35 @@ class TypedMessage : public Message {
   }
 };
 
-// An optional nested message, with value semantics.
+// The same without an allocation, for the messages that each version of a frame has.
 template <typename Nested>
-class MessageField {
+class InlineField {
  public:
-  MessageField() = default;
-  MessageField(const MessageField& other)
-      : value_(other.value_ ? std::make_unique<Nested>(*other.value_) : nullptr) {}
-  MessageField(MessageField&&) = default;
-  MessageField& operator=(MessageField&&) = default;
-  // Reuses the storage, because the view copies each update over the one before it.
-  MessageField& operator=(const MessageField& other) {
-    if (other.value_) {
-      get_mutable() = *other.value_;
-    } else {
-      value_.reset();
-    }
-    return *this;
+  bool has_value() const { return has_value_; }
+  const Nested& get() const { return value_; }
+  Nested& get_mutable() {
+    has_value_ = true;
+    return value_;
   }
 
-  bool has_value() const { return value_ != nullptr; }
-  const Nested& get() const { return value_ ? *value_ : Nested::default_instance(); }
-  Nested& get_mutable() { return value_ ? *value_ : *(value_ = std::make_unique<Nested>()); }
-  Nested* release() { return value_.release(); }
-  void reset(Nested* value) { value_.reset(value); }
-
  private:
-  std::unique_ptr<Nested> value_;
+  // Empty unless `has_value_`.
+  Nested value_;
+  bool has_value_ = false;
 };
+
+// By default, each version of a frame would get a block of its own.
+template <typename Element>
+using Deque = boost::container::deque<
+    Element, void,
+    boost::container::deque_options_t<
+        boost::container::block_bytes<sizeof(Element) < 256 ? 512 : 8192>>>;
 
 // As in libprotobuf, adding an element moves no other.
 template <typename Element>
-class RepeatedField : public boost::container::deque<Element> {
+class RepeatedField : public Deque<Element> {
  public:
-  int size() const { return static_cast<int>(boost::container::deque<Element>::size()); }
+  int size() const { return static_cast<int>(Deque<Element>::size()); }
   Element* Add() { return &this->emplace_back(); }
 };
 
