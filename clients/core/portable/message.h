@@ -121,6 +121,13 @@ using Deque = boost::container::deque<
 template <typename Element>
 class RepeatedField : public Deque<Element> {
  public:
+  RepeatedField() = default;
+  RepeatedField(const RepeatedField&) = default;
+  RepeatedField(RepeatedField&&) = default;
+  RepeatedField& operator=(RepeatedField&&) = default;
+  // The deque's own assignment takes 6 KB of code for each type of element.
+  RepeatedField& operator=(const RepeatedField& other) { return *this = RepeatedField(other); }
+
   int size() const { return static_cast<int>(Deque<Element>::size()); }
   Element* Add() { return &this->emplace_back(); }
 };
