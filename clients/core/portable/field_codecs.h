@@ -72,11 +72,20 @@ struct Text : Bytes {
   }
 };
 
-// Turns the bytes from `offset` on into a length-delimited value.
-inline void insert_length(std::string& output, size_t offset) {
+// Starts a length-delimited value, with room for a length of one byte. Returns its offset.
+inline size_t reserve_length(std::string& output) {
+  output.push_back(0);
+  return output.size() - 1;
+}
+
+// Ends the value that reserve_length() has started at `offset`.
+inline void write_length(std::string& output, size_t offset) {
+  const size_t size = output.size() - offset - 1;
+  output[offset] = static_cast<char>(size);
+  if (size < 0x80) return;
   std::string length;
-  append_varint(length, output.size() - offset);
-  output.insert(offset, length);
+  append_varint(length, size);
+  output.replace(offset, 1, length);
 }
 
 struct Nested {
@@ -84,9 +93,9 @@ struct Nested {
     return value.merge_bytes(input.read_length_prefixed());
   }
   static void append_value(std::string& output, const Message& value) {
-    const size_t offset = output.size();
+    const size_t offset = reserve_length(output);
     value.append_bytes(output);
-    insert_length(output, offset);
+    write_length(output, offset);
   }
 };
 
@@ -107,9 +116,9 @@ template <typename Codec, typename Element>
 void append_packed(std::string& output, uint32_t tag, const RepeatedField<Element>& field) {
   if (field.empty()) return;
   append_varint(output, tag);
-  const size_t offset = output.size();
+  const size_t offset = reserve_length(output);
   for (const Element& element : field) Codec::append_value(output, element);
-  insert_length(output, offset);
+  write_length(output, offset);
 }
 
 }  // namespace subspace::portable
