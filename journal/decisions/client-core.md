@@ -36,7 +36,7 @@ TypeScript uses Protobuf-ES. C# has a generator of its own: NuGet is no source f
 
 The bodies come in the `Welcome` as messages. With `bodies_toml` the core would have needed toml++, its streams and its exceptions.
 
-**Python stays a port.** `pip install ./clients/python` would need a C++20 compiler, Boost and protoc's plugin to build the core. The conformance suite now holds it to the same cases. A wheel would need none of them: see [the prototypes](python-on-the-core.md).
+**Python stayed a port at first,** because `pip install ./clients/python` would have needed a C++20 compiler. It [moved later](python-on-the-core.md), with wheels, and the core then got zstd.
 
 **The definition cache** is the C++ SDK's, compiled into the core behind two more functions. Debian has no libzstd for mingw or wasm, so the core asks for uncompressed contents, which costs
 the gateway a decompression and the link more bytes; neither was measured. A cache in each binding would have been a third and a fourth copy.

@@ -1,7 +1,7 @@
 # Python on the client core
 
 **Problem.** The Python SDK takes 11 ms for a frame with 256 updates, and the target is 1 ms. [It stayed a port](client-core.md) because building the core needs a compiler, but a wheel that
-bundles `libsubspace_core.so` needs none. **The move is not made.** This entry has the prototypes' figures and the design.
+bundles `libsubspace_core.so` needs none. The SDK now runs on the core, and takes [0.52 to 0.57 ms](../measurements/sdk-decoding.md#on-the-games-thread). The move deleted 1,950 lines of Python, and added 550 there and 410 to the core.
 
 ## Prototypes
 
@@ -20,21 +20,34 @@ They are milliseconds of process CPU time per frame: three runs of 200 frames, P
 
 A misses the target once the mirror is correct, and keeps the second copy of the client's logic. So B is the design.
 
-## What B needs
+## Keeping the released API
 
-| released API | on the core |
+| released behaviour | on the core |
 |---|---|
-| `view.vessels` and `view.tracked_vessels`, which are dicts | A read-only `Mapping` on `subspace_find_vessel()`. The ABI must list ids, and tell visible from tracked versions. A program that mutates the dict, or keeps it across a landing, would notice. |
-| `Listener.on_view_update` and `Observer` get whole versions | An option that puts them into the events, set only if the application overrides these methods. Such a program pays about A's 0.77 ms at least. The core has no observer events yet. |
-| `view.locate_vessel()` | It stays, at 1.06 ms for a whole view. Add `locate_vessels()`. |
-| `Options.accepts_differences`, `plans_flights`, `silence_timeout_s`, `idle_reconnection_delay_s`, `max_queued_requests`; `follows_redirects` apart from `uses_advertised_addresses` | New fields in `core.Options`. |
-| WebSocket and TLS handshakes that report progress | A new report in the ABI, or the longer timeouts of the other hosts. |
+| A listener sees the view as of its own frame. | The host delimits the frames and polls after each. Passing whole reads to the core would have been simpler, but a listener could then miss a vessel that its update names. |
+| `view.vessels` and `view.tracked_vessels` are dicts. | Read-only mappings on two new functions. Real dicts are design A's 2.2 ms. |
+| `on_view_update` and `Observer` get whole versions. | Events that the core fills only if the application overrides these. That costs 0.4 ms, half of it in Debian's protobuf for Python, so `reports_plain_updates` lets a listener decline. |
+| A partial WebSocket message is no silence. | `subspace_report_progress()`. |
+| Addresses may differ in their scheme. | Such a client uses only the given addresses. An advertised address has no scheme, and a guess could drop TLS. |
+| `Reply.request_id` is the id on the connection. | `Event.request_id`, beside the tag. |
+| `fetch_missing()` raises the error of a download. | `ClientState.definitions_error`. |
+| `SolarSystem` works without a client. | `subspace_query_orbit()` takes the bodies with each query, so it has no handle and no shared buffer. Python still reads the TOML. Its positions are now the server's, bit for bit. |
+| Another thread may read the view. | Nothing promised this, but it did not crash. A lock around each call keeps it so. |
 
-`transport.py` and `dialer.py` remain as the host. `session`, `link`, `failover`, `subscriptions`, `removal_detector` and `differences` go, with the tests that import them.
-[`core_flight.py`](../../tests/conformance/core_flight.py) is a working `ctypes` host.
+The release's own `test_cluster`, `test_recovery`, `test_failover`, `test_orbit`, `test_slow_uploads` and `test_restored_logins` pass on the new SDK, but for one case: it expects a channel to be restored
+before the tracking, and the core does the reverse. No document states an order.
 
-## Why it waits
+`test_session`, `test_failover_policy`, `test_reconnection` and two cases of `test_differences` drove classes that no longer exist. The C++ client's unit tests have the same cases, and `test_binding` has those of the host.
+The expected failure in `test_tracked_removal` patched one of these classes to act like an earlier release, and went with it. The tests lost one thing: Python's orbits were a second implementation to compare the server's with.
 
-- **Platforms.** The released SDK is pure Python, and installs wherever `protoc` runs. The core is built only for x86-64 Linux and Windows. Without a fallback, macOS and ARM would lose the SDK or need a compiler, and
-  the documented `pip install ./clients/python` would need one everywhere. That needs a decision, and an upgrade step in the changelog. `subspace_core.wasm` under a WebAssembly runtime would keep one wheel for all platforms; it was not tried.
-- **Risk.** The server's Python integration tests all run on this SDK, so the move needs a full CI run of its own.
+## Platforms
+
+- **Wheels** for x86-64 Linux and Windows. The second is tested with conda-forge's Python for Windows, under Wine. On Windows `time.monotonic()` has steps of 16 ms, against a stamp's margin of 2 ms, so the SDK reads `perf_counter()`.
+- **WebAssembly** under wasmtime would have kept one wheel for all platforms. Neither Debian nor our conda-forge mirror has that runtime or its Python binding, so it could not be tested, and was not written.
+  macOS and ARM keep the SDK of 3f07c25, whose tutorial I ran against this server.
+- `pip install ./clients/python` packs the library that `make build` has put into the package. Tests and tools import the package from the source tree as before.
+
+## zstd in the core
+
+Debian has no libzstd for mingw or wasm. The options were a decoder in each binding (a dependency for Unity, and two more copies), a third party's copy of the sources from npm, and Debian's source package.
+The cross builds now compile the decoder from the last, with the size options, to about 50 KB of wasm. The Linux library links `libzstd.a`. Python no longer needs `zstandard`.

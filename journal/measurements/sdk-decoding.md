@@ -50,7 +50,7 @@ Both flags made locating 0.003 to 0.004 ms slower. The largest remaining step is
 
 ## A later run of other SDKs
 
-One run each of 120 frames, beside other tests, was slower than the first table in every row. The cause was not investigated. `docs/sdks.md` has the worse figures.
+One run each of 120 frames, beside other tests, was slower than the first table in every row. The cause was not investigated.
 
 | SDK | empty frame | 256 updates | and located |
 |---|---|---|---|
@@ -58,3 +58,46 @@ One run each of 120 frames, beside other tests, was slower than the first table 
 | C#, Mono | 0.42 | 0.73 | 0.90 |
 | TypeScript, Node | 0.56 | 0.82 | 1.05 |
 | Python | 0.42 | 16.6 | 21.8 |
+
+## On the game's thread
+
+The whole browser's time includes its network process, which takes nothing from a game's frame. The benchmark now also reads the `schedstat` of the main thread, in Chromium the renderer's.
+These are the ranges of three runs of 200 frames, all rows at once, on a 32-core machine with a load average of 32 to 46. They precede the last change of the table below.
+
+| SDK | thread, 256 updates | and located | process tree, 256 updates |
+|---|---|---|---|
+| C++ | 0.19-0.21 | 0.21-0.24 | the same |
+| C ABI, Linux | 0.23-0.25 | 0.32-0.33 | the same |
+| C ABI, Wine | 0.36-0.42 | 0.52-0.54 | the same |
+| C#, Mono | 0.13-0.24 | 0.29-0.40 | 0.47-0.56 |
+| C#, .NET | 0.16-0.21 | 0.25-0.34 | 0.46-0.53 |
+| Python, TCP | 0.52-0.57 | 0.86-1.03 | the same |
+| Python, WebSocket | 0.60-0.74 | 0.99-1.12 | the same |
+| Python, a listener with every version | 0.91-1.01 | 1.24-1.49 | the same |
+| TypeScript, Node | 0.72-0.80 | 0.89-1.04 | 0.75-0.81 |
+| TypeScript, Chromium | 0.81-0.96 | 0.95-1.16 | 1.41-1.67 |
+| TypeScript, hidden tab | 0.91-1.03 | 1.02-1.32 | 1.58-1.92 |
+| Chromium without an SDK | 0.48-0.54 | | 1.08-1.26 |
+
+One run before the changes below, at a load average of 30, gave 1.03 ms for Chromium's thread, 0.57 for its control, 0.33 for C#, and 1.32 for the Python listener.
+The old rows for Python had such a listener.
+
+V8's profiler divides Chromium's thread as follows, in microseconds: the browser 476, the core 265 (differences 141, the mirror 57, freeing 13), the binding's JavaScript about 190, spread over a dozen functions that each run cold,
+and garbage collection 35. The SDK's share is thus about 0.45 ms, as the difference from the control says.
+
+Each change is on top of those above it. The instructions are callgrind's for the Linux library, per frame. The times are medians of 300 frames at 20 Hz in wasm on Node, with the variants interleaved.
+
+| change | instructions | ms in wasm | kept |
+|---|---|---|---|
+| none | 867,000 | 0.253-0.263 | |
+| a state and its motion lie within their version | 718,000 | | yes |
+| unknown fields take one pointer; wasm with bulk memory | 703,000 | 0.227-0.259 | the first |
+| the mirror skips an empty `extract()` | 702,000 | 0.217-0.254 | no |
+| versions share blocks of 8 KB | 586,000 | 0.234-0.239 | yes |
+| messages with `-O2` | 585,000 | 0.214-0.249 | no |
+| with every version in the event: a nested message's length is written in place | 1,531,000 to 1,290,000 | native: 0.304 to 0.268 | yes |
+
+A third fewer instructions gave less than a tenth of the time. I had expected more from removing `malloc`; probably the frame waits for memory, because it touches about 1 KB per vessel after 50 ms of sleep.
+Decoding into the mirror would save at most 0.11 ms. It was not built: a malformed record would leave a frame half applied, and a frame's whole versions would have to be applied before its differences are decoded.
+
+The module had grown to 963 KB. 213 KB of that was `boost::container::deque`'s assignment, once for each type of element. It now has 750 KB, and 212 KB with gzip.
