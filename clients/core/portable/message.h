@@ -112,10 +112,10 @@ class InlineField {
 
 // By default, each version of a frame would get a block of its own.
 template <typename Element>
-using Deque = boost::container::deque<
-    Element, void,
-    boost::container::deque_options_t<
-        boost::container::block_bytes<sizeof(Element) < 256 ? 512 : 8192>>>;
+using Deque =
+    boost::container::deque<Element, void,
+                            boost::container::deque_options_t<
+                                boost::container::block_bytes<sizeof(Element) < 256 ? 512 : 8192>>>;
 
 // As in libprotobuf, adding an element moves no other.
 template <typename Element>
