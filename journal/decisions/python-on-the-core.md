@@ -1,7 +1,7 @@
 # Python on the client core
 
 **Problem.** The Python SDK takes 11 ms for a frame with 256 updates, and the target is 1 ms. [It stayed a port](client-core.md) because building the core needs a compiler, but a wheel that
-bundles `libsubspace_core.so` needs none. The SDK now runs on the core, and takes [0.52 to 0.57 ms](../measurements/sdk-decoding.md#on-the-games-thread). The move deleted 1,950 lines of Python, and added 550 there and 410 to the core.
+bundles `libsubspace_core.so` needs none. The SDK now runs on the core, and takes [0.48 to 0.57 ms](../measurements/sdk-decoding.md#on-the-games-thread). The move deleted 1,950 lines of Python, and added 550 there and 410 to the core.
 
 ## Prototypes
 

@@ -79,6 +79,10 @@ These are the ranges of three runs of 200 frames, all rows at once, on a 32-core
 | TypeScript, hidden tab | 0.91-1.03 | 1.02-1.32 | 1.58-1.92 |
 | Chromium without an SDK | 0.48-0.54 | | 1.08-1.26 |
 
+Two more runs after that change, at a load average of 47 and 56, gave 0.48 twice for Python on TCP, 0.86 and 1.11 for its listener, 0.67 and 0.70 for Node, 0.72 and 0.82 for Chromium's thread,
+0.70 and 0.72 in a hidden tab, and 0.38 and 0.41 for the control. The other rows were no slower than above. There is no run on an idle machine.
+So two rows **missed** 1 ms with everything that runs on the thread: the Python listener in three of five runs, and the hidden tab in one.
+
 One run before the changes below, at a load average of 30, gave 1.03 ms for Chromium's thread, 0.57 for its control, 0.33 for C#, and 1.32 for the Python listener.
 The old rows for Python had such a listener.
 
