@@ -15,7 +15,7 @@ A tester who wrote none of them read these changes since 975f0534, and ran 72476
 | One directory per node | Reads of the entries take the mutex, and a barrier runs on the loop that receives the reports. |
 | The read queues | Each permit is finished once, and a queue is erased only while idle. |
 
-`chat.max_broadcasts_per_second` is rounded to an interval of whole milliseconds, so 300 admits 333 a second, and 501 admits 1,000. That is from the code, and was not run.
+`chat.max_broadcasts_per_second` is rounded to an interval of whole milliseconds, so 300 admits 333 a second, and 501 admits 1,000. That is from the code, and was not run. The intervals now alternate so that they add up to a second.
 
 ## Runs
 

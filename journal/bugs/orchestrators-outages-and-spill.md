@@ -3,13 +3,11 @@
 A reader who wrote none of the three read their code, and then used real processes on a busy 32-core machine. That found [a full disk](log-spill-fills-disk.md) and
 [a shared player id](large-numeric-subjects-share-a-player.md), which are fixed, and the two defects below.
 
-## Open
+## Fixed later
 
 **An ephemeral gateway outlives its universe.** Start three data nodes and a gateway from one shared configuration, and run `init`. Kill the data nodes, delete their
 directories, restart them and repeat `init`. The gateway refuses each with `has cluster_id ..., expected ...`. It fails `/readyz` and passes `/healthz`, so no orchestrator
-restarts it. A restart by hand joins the new cluster in 0.5 s. It could exit when it has no link and meets another cluster of its own name.
-
-## Fixed later
+restarts it. A restart by hand joins the new cluster in 0.5 s. It now exits when it has no link and meets another cluster. Requiring its own name failed the test, because a second `init` from a cluster directory chooses a new one.
 
 **A spill did not expire while its shard had no quorum.** Its age is measured to the log's last entry, and only after a checkpoint. Kill one node of three, send a chat message and
 90 MB of definitions with `buffer_memory_mib = 128`, and kill a second node. The survivor still had the message in `/proc/PID/fd` after 6 minutes; with a quorum, the files

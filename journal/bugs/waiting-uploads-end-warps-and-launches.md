@@ -24,5 +24,8 @@ That cannot be reversed, whereas a warp that ends early can be started again. So
 **Open.** Cause 3 remains when the budget is really full, and a fragmented message still reserves 8 MiB, because its size is unknown. The refusal is true, and has no effect.
 A fix was considered but not written: the wait would have to enter the replicated command, and it has no bound, whereas the cleanup floor relies on a bound on the age of stamps.
 
-**Tests.** `WebSocketTest.UnfragmentedLongMessageIsReportedWithItsSize` and `IncompletePingDoesNotDetermineTheMessageSize`. In `tests/python/test_slow_uploads.py`, `test_paused_upload_ends_the_warp_of_a_silent_client_only`, whose large case is expected to fail,
-and the expected failure `test_launch_succeeds_after_a_long_wait_for_the_input_budget`.
+**Later.** The upload of a player in an open-ended warp is read at any speed, as long as it fits the pool for waiting uploads, and the large case below passes. The warp still ends if that pool is full too.
+Removing that needs a frame that asks for memory before the upload, so that keepalives do not queue behind it. Disconnecting the client instead was rejected: the upload would lose its position each time.
+
+**Tests.** `WebSocketTest.UnfragmentedLongMessageIsReportedWithItsSize` and `IncompletePingDoesNotDetermineTheMessageSize`. In `tests/python/test_slow_uploads.py`, `test_paused_upload_ends_the_warp_of_a_silent_client_only`,
+and `test_launch_succeeds_after_a_long_wait_for_the_input_budget`.

@@ -41,3 +41,25 @@ So **the 60 s were mostly the meter's**: the cluster accepted writes, but that b
 | Exceeding `max_connections` for a returning player, or displacing a new one | The first ends a hard limit. With the second, the displaced player returns as a reconnection. At that limit a returning player is still refused. |
 
 Released SDKs still send their whole queue, and choose random nodes.
+
+## Full size
+
+One run each of the code of b6052f84 before its last rebase, without profile guidance, on a quiet 32-core Intel machine with 21 CPUs for the nodes. The earlier figures are from AMD hosts, and the orbit index has become
+faster since, so the difference is not these changes' alone.
+
+`mass_login`, cut to 75 s and checked: no violation, **views complete 13.4 s and writes resumed 9.2 s after the restart**. No `INVALID_STAMP` remained. The bots still counted 3.6 million `UNAVAILABLE`, which the SDK
+issues itself for replaced and expired updates. There were 464 `OVERLOADED`; we did not verify that all went to new logins.
+
+| seconds after the restart | what happens | busiest threads |
+|---|---|---|
+| 0 to 2 | 58,000 handshakes | gateway loops, 12 of 15 cores |
+| 1 to 4 | the replicas load | query workers, 8 of 9 |
+| 4 to 6 | the logs are applied, and all logins are granted | main loops, 2.4 of 3 |
+| 6 to 13 | 60,000 landings, with 130,000 queries | scene loops, 2.6 of 3 |
+
+The server never took more than 14 of its 21 CPUs in the last phase, so the scene loops are the limit. They ran 4.6 queries for each of the 28,000 scenes, where one would do: the gateways opened 420 feeds,
+presumably because replicas begin to serve one by one as they apply their logs. That is the next thing to remove.
+
+From 22 s after the restart to the end, about 2% of each second's landings were late. Players began to move to other nodes at that time; we did not trace it.
+
+The upgrade recovered: [the longest view gap was 15.8 s](../../docs/performance.md#upgrade). It had 10,415 `INVALID_STAMP` instead of 2.4 million. The scene loop's own share of that was not measured.

@@ -27,6 +27,21 @@ A gateway-only node now waits the same second as a data node before it redirects
 
 Both runs had no violation, and missed most waits on that busy machine. The quiet run was not repeated.
 
+### With half of the players moving
+
+A player whose receiver is at its limit now waits in a set, and the scan goes on. Two runs followed, without PGO; neither had a violation.
+
+| run | players on the six gateways after 30 s | stop of six, s | `update_ack`: worst p99, p99.9 | waits missed |
+|---|---|---|---|---|
+| an AMD host that withheld 2.9 cores | 10,959, 11,086 | 8.4, 6.8 | 188, 246 ms | nine |
+| a quiet Intel host, with the two changes below | 15,831, 16,033 | 11.0, 11.1 | 16.9, 127 ms | `update_ack`, by its p99.9 |
+
+A stopping loop now redirects at least 50 players a second instead of 200, because the first run was latest during the stops. A loop with few players moves them at an average loop's pace, because the last players
+returned at 7 a second in the simulator. The hosts differ, so neither change's own gain is known.
+
+Most late acknowledgements of the second run fell into three seconds, at 15, 31 and 118 s, with about 14% of each; the second of them is at the start of a stop. We did not trace them. That build lacked the
+fix of the main loops' stalls after an early checkpoint.
+
 ## The upgrade
 
 `tools/drills/upgrade.py OLD --nodes-per-machine 5 --duration 60`: 3f07c25 with 60,000 players on 15 nodes of one loop, of which 3 hold replicas, as its `cluster configure` chooses.
@@ -38,5 +53,7 @@ views delivered 14,000 versions a second instead of 650,000, and some bots had n
 The likely cause is not verified. An upgraded configuration keeps one loop per node, so three loops did all commits and all scenes, which take 92% of three CPUs even in `steady`.
 Reconnections are always admitted, so 60,000 landings arrived at once on top of that. Next: repeat it with `--nodes-per-machine 7`, which has five data nodes, and with a scene loop on each;
 and pace reconnections after a restart of all nodes.
+
+[It recovers now](../decisions/cold-start.md#full-size).
 
 With 1,200 players on six nodes of a busy machine, the same drill had a longest write gap of 2.7 s and a longest view gap of 3.1 s.
