@@ -50,3 +50,16 @@ After the third pass, one unchecked run took 5.6 µs, which is 0.39 of Valkey's 
 that was to confirm it hit a 140 s timeout without output, probably while 20 million writes were read back.
 On an overloaded 8-core machine, at a sixth of our rate, the joint run gave 11.0 µs against 15.8 and 25.0.
 Unlike the peers, we now replicate only the payload blocks that change; clients send the same bytes to all.
+
+## With several loops per node
+
+The steps of `make bench-peers` at e652e90d, on a quiet 32-core AMD EPYC machine, one run each: **7.57 µs against Valkey's 14.49 and PostgreSQL's 23.98. That is 0.52, and misses the 0.39** of fc85dc3,
+which took 5.2 µs against 13.4 without the scenario's viewers. The checker found no violation.
+
+| threads | main loops | scene loops | `store` | gateway loops | flushes and compaction | `log` |
+|---|---|---|---|---|---|---|
+| µs per update | 2.5 | 1.7 | 1.7 | 1.1 | 0.4 | 0.3 |
+
+The separate loops explain about half of the difference. On a busy machine, without profile guidance and at half the rate, one loop per node took 11.0 and 8.5 µs, beside 12.2 and 9.7 with scene and gateway loops.
+The rest was not traced. Candidates are the viewers, the second table of heads that one loop keeps too, and [the update log's lists](../decisions/update-log.md#each-change), which made `store` dearer in this scenario.
+The release was not run beside it. Nothing was changed for this figure.
