@@ -224,6 +224,8 @@ std::vector<std::string> LocalCluster::make_loop_overrides(NodeId node) const {
       cpu_index += count_busy_loops(layouts[index], is_gateway_only[index]);
     overrides.push_back(fmt::format("loop_cpu_index={}", cpu_index));
   }
+  // The programs of earlier releases, which benchmarks start too, refuse the other keys.
+  if (layout == LoopLayout()) return overrides;
   overrides.push_back(fmt::format("scene_loop_count={}", layout.scene_loop_count));
   overrides.push_back(fmt::format("gateway_loop_count={}", layout.gateway_loop_count));
   return overrides;
