@@ -102,6 +102,19 @@ struct LeafReader {
   float tube_radius = 0;
 };
 
+struct AzimuthReader {
+  HWY_INLINE Floats load(KeyColumn column) const {
+    const auto& values = column == KeyColumn::kMeanLongitude ? leaf.mean_longitudes : leaf.margins;
+    return simd::Load(FloatTag(), &values[first_row]);
+  }
+  HWY_INLINE auto load_phase_factors(size_t lane) const {
+    return simd::Load(DoubleTag(), &leaf.phase_factors[first_row + lane]);
+  }
+
+  const AzimuthLeaf& leaf;
+  size_t first_row = 0;
+};
+
 // Requests exactly the columns that a filter reads. The compiler drops the unused arithmetic.
 template <typename Column>
 struct PrefetchingReader {
@@ -389,26 +402,33 @@ HWY_INLINE void run_leaf_stage(std::span<const LeafSelection> leaves, const Prob
   rows.clear();
   rows.resize(leaves.size() * kLeafRowCount, boost::container::default_init);
   uint32_t* output = rows.data();
-  for (const LeafSelection& selection : leaves.first(std::min(kPrefetchDistance, leaves.size())))
+  const auto prefetch_leaf = [](const LeafSelection& selection) {
     prefetch_bytes(selection.leaf, kLeafBytes);
+    prefetch_object(selection.azimuths);
+  };
+  std::ranges::for_each(leaves.first(std::min(kPrefetchDistance, leaves.size())), prefetch_leaf);
   for (size_t index = 0; index < leaves.size(); ++index) {
-    if (index + kPrefetchDistance < leaves.size())
-      prefetch_bytes(leaves[index + kPrefetchDistance].leaf, kLeafBytes);
+    if (index + kPrefetchDistance < leaves.size()) prefetch_leaf(leaves[index + kPrefetchDistance]);
     const QuantizedLeaf& leaf = *leaves[index].leaf;
     const auto widen = [&](float error_m) { return leaf.max_tube_radius + kErrorFactor * error_m; };
     const float axis_radius = widen(leaf.get_vector_error(kAxisX) * (kIsLanded ? 1 : reach_m));
     const float conic_radius =
         widen(leaf.get_error(kSemiLatusRectum) + leaf.get_vector_error(kEccentricityX) * reach_m);
-    const size_t first_row = leaves[index].first_row;
-    const size_t row_count = leaves[index].row_count;
+    const auto [_, first_row, row_count, azimuths] = leaves[index];
     for (size_t row = 0; row < row_count; row += Lanes(FloatTag())) {
+      Mask mask = FirstN(FloatTag(), row_count - row);
       const LeafReader axes{leaf, row, axis_radius};
-      const Mask mask = kIsLanded
-                            ? filter_by_surface_position(axes, probes)
-                            : And(filter_by_plane(axes, probes),
-                                  filter_by_radius(LeafReader{leaf, row, conic_radius}, probes));
-      output =
-          append_indexes(And(mask, FirstN(FloatTag(), row_count - row)), first_row + row, output);
+      if constexpr (kIsLanded) {
+        mask = And(mask, filter_by_surface_position(axes, probes));
+      } else {
+        if (azimuths != nullptr) {
+          mask = And(mask, filter_by_azimuth(AzimuthReader{*azimuths, row}, probes));
+          if (AllFalse(FloatTag(), mask)) continue;
+        }
+        mask = And(mask, And(filter_by_plane(axes, probes),
+                             filter_by_radius(LeafReader{leaf, row, conic_radius}, probes)));
+      }
+      output = append_indexes(mask, first_row + row, output);
     }
   }
   rows.resize(output - rows.data());

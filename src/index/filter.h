@@ -20,6 +20,8 @@ struct LeafSelection {
   // The index of its first row.
   uint32_t first_row;
   uint32_t row_count;
+  // Null unless the azimuth filter is to run first.
+  const AzimuthLeaf* azimuths = nullptr;
 };
 
 // A key with its interval, as kStartTime and kEndTime of a probe hold one.

@@ -33,6 +33,15 @@ QuantizedLeaf::QuantizedLeaf(std::span<const OrbitKey> keys, bool is_landed) {
   }
 }
 
+AzimuthLeaf::AzimuthLeaf(std::span<const OrbitKey> keys) {
+  SUBSPACE_CHECK(keys.size() <= kLeafRowCount);
+  for (size_t row = 0; row < keys.size(); ++row) {
+    mean_longitudes[row] = keys[row][KeyColumn::kMeanLongitude];
+    margins[row] = keys[row][KeyColumn::kAzimuthMargin];
+    phase_factors[row] = keys[row].phase_factor;
+  }
+}
+
 // Opposite normals describe the same plane.
 std::array<float, 3> get_tree_axis(const OrbitKey& key, bool is_landed) {
   using enum KeyColumn;

@@ -42,6 +42,15 @@ struct alignas(64) QuantizedLeaf {
   std::array<std::array<uint8_t, kLeafRowCount>, kColumnCount> columns{};
 };
 
+// The inputs of the azimuth filter for the rows of one leaf.
+struct alignas(64) AzimuthLeaf {
+  explicit AzimuthLeaf(std::span<const OrbitKey> keys);
+
+  std::array<float, kLeafRowCount> mean_longitudes{};
+  std::array<float, kLeafRowCount> margins{};
+  std::array<double, kLeafRowCount> phase_factors{};
+};
+
 // A body-fixed position, or the orbit normal that points north.
 std::array<float, 3> get_tree_axis(const OrbitKey& key, bool is_landed);
 

@@ -11,12 +11,16 @@ namespace {
 
 // Replaces `rows` with the indexes of the entries of `leaves` that pass the filters.
 void select_leaf_rows(const SegmentArrays& arrays, std::span<const KdNode* const> leaves,
-                      bool is_landed, const Probe& probe, RowIndexes& rows) {
+                      const KdTree& tree, const Probe& probe, RowIndexes& rows) {
   boost::container::small_vector<LeafSelection, LeafSearch::kFlyingBatchSize> selection;
-  for (const KdNode* leaf : leaves)
-    selection.push_back({&arrays.leaves[leaf->link], leaf->first_entry, leaf->entry_count});
-  filter_leaves({selection.data(), selection.size()}, is_landed, probe, rows);
-  if (!is_landed) filter_phases(arrays.phase_keys, probe, rows);
+  const bool has_azimuths = tree.azimuth_offset && is_equatorial(probe);
+  for (const KdNode* leaf : leaves) {
+    selection.push_back(
+        {&arrays.leaves[leaf->link], leaf->first_entry, leaf->entry_count,
+         has_azimuths ? &arrays.azimuth_leaves[leaf->link - *tree.azimuth_offset] : nullptr});
+  }
+  filter_leaves({selection.data(), selection.size()}, tree.is_landed, probe, rows);
+  if (!tree.is_landed) filter_phases(arrays.phase_keys, probe, rows);
 }
 
 bool may_select_node(const KdNode& node, bool is_landed, TimeInterval interval,
@@ -64,7 +68,7 @@ void Segment::visit_candidates(const Tube& query, const Probe& probe, DecodedEnt
     if (!tree.may_meet(query)) continue;
     const LeafSearch search(arrays_.nodes, tree.is_landed, query.interval, probe);
     search.visit_leaves(tree.root, [&](std::span<const KdNode* const> leaves) {
-      select_leaf_rows(arrays_, leaves, tree.is_landed, probe, rows);
+      select_leaf_rows(arrays_, leaves, tree, probe, rows);
       candidates.clear();
       for (const uint32_t row : rows)
         prefetch_object(candidates.emplace_back(&arrays_.entries[row]));

@@ -22,25 +22,35 @@ struct Point {
   uint32_t input_index;
 };
 
+enum class OrbitClass { kLanded, kEquatorial, kInclined, kEccentric };
+
 // Entries of very different durations get separate trees: one long interval would otherwise make
 // the time bounds of its leaf useless. So would an eccentric orbit its radial bounds.
 struct TreeClass {
   friend auto operator<=>(const TreeClass&, const TreeClass&) = default;
+  bool is_landed() const { return orbit_class == OrbitClass::kLanded; }
 
   BodyId body;
-  bool is_landed;
-  bool is_eccentric;
+  OrbitClass orbit_class;
   float max_duration_ms;
 };
 
-TreeClass classify_tube(const Tube& tube, const OrbitKey& key) {
+OrbitClass classify_orbit(const Tube& tube, const OrbitKey& key) {
   constexpr float kMaxCircularEccentricity = 0.04F;
+  // 2.6 degrees. Beyond that, the plane filter leaves few rows.
+  constexpr float kMinEquatorialNormalZ = 0.999F;
+  if (tube.reference.is_landed) return OrbitClass::kLanded;
+  if (key[KeyColumn::kEccentricity] > kMaxCircularEccentricity) return OrbitClass::kEccentric;
+  return key[KeyColumn::kAxisZ] > kMinEquatorialNormalZ ? OrbitClass::kEquatorial
+                                                        : OrbitClass::kInclined;
+}
+
+TreeClass classify_tube(const Tube& tube, const OrbitKey& key) {
   const double duration_ms =
       static_cast<double>(tube.interval.end.value) - static_cast<double>(tube.interval.start.value);
   float limit_ms = 4 * kQueryDurationMs;
   while (limit_ms < duration_ms) limit_ms *= 64;
-  return {tube.reference.body, tube.reference.is_landed,
-          key[KeyColumn::kEccentricity] > kMaxCircularEccentricity, limit_ms};
+  return {tube.reference.body, classify_orbit(tube, key), limit_ms};
 }
 
 // The chance that a query meets a node is a product of one factor each for the axis, the distance
@@ -63,7 +73,7 @@ size_t choose_split_dimension(std::span<const Point> points, const TreeClass& tr
   Coordinates shares;
   for (const Dimension axis : {kX, kY, kZ}) {
     // The planes through a point form a curve, which crosses a box in proportion to its perimeter.
-    shares[axis] = widths[axis] / (tree_class.is_landed
+    shares[axis] = widths[axis] / (tree_class.is_landed()
                                        ? widths[axis] + kQueryDiameterM
                                        : widths[kX] + widths[kY] + widths[kZ] + kQueryNormalExtent);
   }
@@ -103,8 +113,11 @@ class SegmentBuilder {
     for (auto& [tree_class, points] : points_by_class) {
       const uint32_t root = build_subtree(points, tree_class);
       output_.trees.push_back(
-          {tree_class.body, tree_class.is_landed, root, output_.nodes[root].interval});
+          {tree_class.body, tree_class.is_landed(), root, output_.nodes[root].interval});
+      if (tree_class.orbit_class == OrbitClass::kEquatorial)
+        output_.trees.back().azimuth_offset = output_.leaves.size() - output_.azimuth_leaves.size();
     }
+    output_.azimuth_leaves.shrink_to_fit();
     return std::move(output_);
   }
 
@@ -123,7 +136,7 @@ class SegmentBuilder {
   }
 
   // Keys are computed a second time here, which saves 56 bytes per entry during the build.
-  KdNode build_leaf(std::span<const Point> points, bool is_landed) {
+  KdNode build_leaf(std::span<const Point> points, const TreeClass& tree_class) {
     KdNode leaf{.entry_count = static_cast<uint32_t>(points.size()),
                 .first_entry = static_cast<uint32_t>(output_.entries.size()),
                 .link = static_cast<uint32_t>(output_.leaves.size())};
@@ -141,14 +154,17 @@ class SegmentBuilder {
                     {axis, axis, static_cast<float>(range.low), static_cast<float>(range.high),
                      tube.interval, key[KeyColumn::kTubeRadius]});
     }
-    output_.leaves.emplace_back(std::span(keys).first(points.size()), is_landed);
+    const auto leaf_keys = std::span(keys).first(points.size());
+    output_.leaves.emplace_back(leaf_keys, tree_class.is_landed());
+    if (tree_class.orbit_class == OrbitClass::kEquatorial)
+      output_.azimuth_leaves.emplace_back(leaf_keys);
     return leaf;
   }
 
   uint32_t build_subtree(std::span<Point> points, const TreeClass& tree_class) {
     const auto node_index = static_cast<uint32_t>(output_.nodes.size());
     if (points.size() <= kLeafRowCount) {
-      output_.nodes.push_back(build_leaf(points, tree_class.is_landed));
+      output_.nodes.push_back(build_leaf(points, tree_class));
       return node_index;
     }
     // Splitting at a multiple of the leaf size fills all leaves but the last.

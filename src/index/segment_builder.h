@@ -38,12 +38,15 @@ struct KdTree {
   uint32_t root = 0;
   // That of the root.
   TimeInterval interval;
+  // Only in memory, for equatorial orbits: a leaf's link, less this, indexes its AzimuthLeaf.
+  std::optional<uint32_t> azimuth_offset;
 };
 
 struct SegmentArrays {
   std::vector<KdTree> trees;
   std::vector<KdNode> nodes;
   std::vector<QuantizedLeaf> leaves;
+  std::vector<AzimuthLeaf> azimuth_leaves;
   // Parallel.
   std::vector<PhaseKey> phase_keys;
   std::vector<IndexEntry> entries;

@@ -152,6 +152,29 @@ TEST_P(IndexTest, QueryOfACrowdedSiteVisitsFewMoreEntriesThanItsLimit) {
   EXPECT_THAT(matches.size(), testing::AllOf(testing::Ge(kLimit), testing::Lt(kLimit * 11 / 10)));
 }
 
+// The leaves are narrow, and the equatorial trees of two bodies alternate with other trees.
+TEST_P(IndexTest, DenseShellsEqualAFullScan) {
+  for (uint64_t serial = 1; serial <= 8000; ++serial) {
+    const Body& body = system.get_body(serial % 2 == 0 ? kEarth : kMoon);
+    const UniverseTime epoch = UniverseTime() + generator.draw_duration(1h, kYear);
+    const Motion motion = generator.draw_orbit(
+        body.id, epoch, body.radius_m + generator.draw_uniform(200e3, 300e3),
+        generator.draw_log_uniform(1e-5, 0.2), generator.draw_log_uniform(0.01, 180));
+    entries.push_back({make_vessel_id(Slot(1), serial), {motion, 0, {epoch, kEndOfTime}}});
+  }
+  HeadIndex index(machine.get_loop(), system);
+  index.replace_range({entries.front().vessel, entries.back().vessel},
+                      HeadIndex::build_segment(system, entries));
+  for (int step = 0; step < 250; ++step) {
+    const UniverseTime start = UniverseTime() + generator.draw_duration(kYear, 100 * kYear);
+    expect_full_scan_result(index, {entries[generator.draw_integer(entries.size())].tube.reference,
+                                    29e3,
+                                    {start, start + generator.draw_duration(40s, 10min)}});
+  }
+  // Each query finds the vessel that it follows.
+  EXPECT_GT(match_count, 250 + 150);
+}
+
 TEST_P(IndexTest, LongWindowsEqualAFullScan) {
   HeadIndex index(machine.get_loop(), system);
   const VesselRange range = erase_slot(Slot(1));

@@ -139,7 +139,7 @@ void expect_filters_pass_every_contact(uint64_t seed) {
     }
     const QuantizedLeaf leaf(leaf_keys, is_landed);
     const std::vector<PhaseKey> phase_keys(leaf_keys.begin(), leaf_keys.end());
-    const LeafSelection selected_leaf{&leaf, 0, static_cast<uint32_t>(leaf_keys.size())};
+    const AzimuthLeaf azimuths(leaf_keys);
 
     bool has_key_passed = false;
     bool has_orbit_passed = false;
@@ -152,6 +152,8 @@ void expect_filters_pass_every_contact(uint64_t seed) {
       has_orbit_passed |= may_meet_orbit(solar_system.get_body(other.reference.body), other, probe);
 
       RowIndexes rows;
+      const LeafSelection selected_leaf{&leaf, 0, static_cast<uint32_t>(leaf_keys.size()),
+                                        is_equatorial(probe) ? &azimuths : nullptr};
       filter_leaves({&selected_leaf, 1}, is_landed, probe, rows);
       if (!is_landed) filter_phases(phase_keys, probe, rows);
       has_leaf_passed |= std::ranges::count(rows, leaf_keys.size() - 1) == 1;
