@@ -52,7 +52,7 @@ bool Member::has_sent_versions(UniverseTime time) const {
   return sent_head_stamp && *sent_head_stamp <= time + kAssumedRetention;
 }
 
-std::vector<SceneMembership>::iterator Member::find_position(uint64_t subscription_id) {
+Member::Memberships::iterator Member::find_position(uint64_t subscription_id) {
   return std::ranges::lower_bound(memberships_, subscription_id, {},
                                   &SceneMembership::subscription_id);
 }

@@ -4,7 +4,8 @@
 #include <optional>
 #include <string>
 #include <utility>
-#include <vector>
+
+#include <boost/container/devector.hpp>
 
 #include "history/reads/queries.h"
 #include "scene/stream/size_class_queue.h"
@@ -78,7 +79,10 @@ class Member {
   bool has_sent_versions(UniverseTime time) const;
 
  private:
-  std::vector<SceneMembership>::iterator find_position(uint64_t subscription_id);
+  // Scenes close in about the order of their ids, and a vessel at a busy site is in hundreds.
+  using Memberships = boost::container::devector<SceneMembership>;
+
+  Memberships::iterator find_position(uint64_t subscription_id);
   void update_visibility(UniverseTime stamp);
   void lower_size_class(std::optional<SizeClass> size_class);
 
@@ -106,7 +110,7 @@ class Member {
 
  private:
   // Sorted by subscription id.
-  std::vector<SceneMembership> memberships_;
+  Memberships memberships_;
 };
 
 }  // namespace subspace
