@@ -100,6 +100,9 @@ void TubeIndex::mark_stale(const Version& head) {
   if (is_new) add_refresh_debt(1);
   // Any other event may end the vessel's tubes, which queries should not go on finding.
   const bool has_band = (is_new && !head.has_legs()) || !head.is_event();
+  // The limit bounds repeated entries. A vessel that is left out is refreshed in its turn.
+  if (!has_band && unbounded_vessels_.size() <= stale_vessels_.get_size())
+    unbounded_vessels_.push_back(head.vessel);
   mark_stale(head.vessel, has_band ? make_orbit_band(system_, head.motion, head.stamp)
                                    : make_unbounded_band(head.stamp));
 }
@@ -128,6 +131,12 @@ void TubeIndex::add_refresh_debt(size_t vessel_count) {
 }
 
 void TubeIndex::refresh_slice() {
+  for (size_t count = 0; count < kDrainingRefreshSliceSize && !unbounded_vessels_.empty();
+       unbounded_vessels_.pop_front(), ++count) {
+    if (stale_vessels_.contains(unbounded_vessels_.front()))
+      refresh_vessel(unbounded_vessels_.front());
+  }
+  if (!unbounded_vessels_.empty()) return refresh_timer_.start(0ms);
   size_t count = std::min(refresh_debt_, kDrainingRefreshSliceSize);
   refresh_debt_ -= count;
   if (count == 0) count = kRefreshSliceSize;

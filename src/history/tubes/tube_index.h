@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -117,6 +118,8 @@ class TubeIndex {
 
   // Each band covers the versions since the vessel was last refreshed.
   BandTable stale_vessels_;
+  // Stale since an event. Every query scans their unbounded bands, so they are refreshed first.
+  std::deque<VesselId> unbounded_vessels_;
   // How many vessels of a backlog to refresh without delay. Queries and new vessels add to it, and
   // updates do not: their vessels would be stale again before anything reads them.
   size_t refresh_debt_ = 0;

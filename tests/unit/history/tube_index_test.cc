@@ -54,5 +54,21 @@ TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeetAndStatesIfThe
   }
 }
 
+TEST(TubeIndexTest, RemovalsLeaveTheStaleVesselsWithoutAQuery) {
+  constexpr uint64_t kVesselCount = 5000;
+  HistoryNode node(1, {.shard_count = 1});
+  TubeIndex index(
+      node.machine.get_loop(), SolarSystem::get_built_in(), node.options.shard_count,
+      [](VesselId) { return CurrentTubes(); }, [](VesselId, PrefetchStage) {},
+      [](uint64_t, const Status&) {});
+  for (uint64_t id = 1; id <= kVesselCount; ++id) {
+    index.mark_stale(
+        Version{.vessel = VesselId(id), .sequence = 2, .write_kind = v1::WRITE_KIND_REMOVE});
+  }
+  ASSERT_EQ(index.get_stale_vessels().get_size(), kVesselCount);
+  node.simulation.run_for(200ms);
+  EXPECT_EQ(index.get_stale_vessels().get_size(), 0);
+}
+
 }  // namespace
 }  // namespace subspace
