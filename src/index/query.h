@@ -26,6 +26,7 @@ class IndexQuery final : public IndexSearch {
   void search_source(const CandidateSource& source,
                      absl::FunctionRef<bool(const IndexEntry&)> is_eligible) override;
 
+  bool is_landed() const { return prepared_.get_tube().reference.is_landed; }
   // These describe the searches so far.
   std::span<const Probe> get_probes() const { return probes_; }
   double get_radius() const { return prepared_.get_tube().radius_m; }

@@ -307,13 +307,21 @@ void TubeIndex::finish_queries(BackgroundQueue queue, QueryBatch batch) {
         for (StartedQuery& started : queries) {
           IndexQuery& query = started.query;
           const auto is_selected = make_shard_filter(started.shards, shard_count);
+          const auto search_past = [&] {
+            return std::exchange(started.has_searched_past, true)
+                       ? absl::OkStatus()
+                       : past.run_query(query, is_selected);
+          };
+          // A landed search ends at the nearest vessels. If those have later writes, only the past
+          // can end it before it has visited all their replaced heads.
+          if (query.is_landed()) SUBSPACE_RETURN_IF_ERROR(search_past());
           if (const auto segments = std::exchange(started.segments, std::nullopt))
             segments->finish_search(query, is_selected);
           if (queue == BackgroundQueue::kRead && is_large(query)) {
             results.emplace_back(std::move(started));
             continue;
           }
-          SUBSPACE_RETURN_IF_ERROR(past.run_query(query, is_selected));
+          SUBSPACE_RETURN_IF_ERROR(search_past());
           results.emplace_back(
               SceneContacts{query.get_radius(), merge_matches(query.find_matches())});
         }

@@ -69,6 +69,7 @@ class TubeIndex {
     std::vector<ShardId> shards;
     // Empty once they have been searched.
     std::optional<HeadSegments> segments;
+    bool has_searched_past = false;
   };
 
   struct QueryBatch {

@@ -117,8 +117,10 @@ TEST_P(IndexTest, LimitedQueryEqualsAFullScanAtItsRadius) {
   for (Tube site : sites) {
     const size_t limit = 1 + generator.draw_integer(12);
     IndexQuery query(system, site, {limit, 0.5});
-    search_heads(heads, query, [](VesselId) { return true; });
+    const bool is_past_first = generator.draw_integer(2) == 0;
+    if (!is_past_first) search_heads(heads, query, [](VesselId) { return true; });
     ASSERT_TRUE(past.get_snapshot().run_query(query, [](VesselId) { return true; }).ok());
+    if (is_past_first) search_heads(heads, query, [](VesselId) { return true; });
     const bool has_shrunk = query.get_radius() < std::exchange(site.radius_m, query.get_radius());
     const std::vector<IndexMatch> matches = sort_matches(query.find_matches());
     ASSERT_EQ(matches, scan_entries(entries, site));
