@@ -77,6 +77,7 @@
 | [request-deduplication](decisions/request-deduplication.md) | Request deduplication |
 | [restart-rule](decisions/restart-rule.md) | The restart rule |
 | [rule-versions](decisions/rule-versions.md) | Changing rules under a replicated log |
+| [scene-cost](decisions/scene-cost.md) | What a scene costs in a large cluster |
 | [scene-loops](decisions/scene-loops.md) | View work on loops of its own, and query workers |
 | [scenes](decisions/scenes.md) | Scenes |
 | [scheduling-classes](decisions/scheduling-classes.md) | Scheduling classes |

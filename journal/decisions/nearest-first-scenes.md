@@ -32,6 +32,20 @@ The ratio to 250 vessels is 2.3 and 1.4 in the last two runs. With later writes 
 
 Against 250 vessels without later writes, 2.47 and 2.48 ms are 3.0 and 3.3 times. By the last row, all that later writes add is the first reads of the store.
 
+## After a mass removal
+
+That last conclusion was wrong: a profile of the case with later writes showed hardly a read of the store. It is in µs per landing, on a busy 32-core machine, with one run for each row but the first.
+
+| build | ms: 250 | 40,000 | 40,000, removed later | scan of stale bands | search of heads | `memmove` |
+|---|---|---|---|---|---|---|
+| before | 1.21 | 2.23, 2.10 | 2.83, 2.52 | 93, 87 | 199, 188 | 195, 226 |
+| Memberships in a double-ended vector; events refreshed first | 0.95 | 1.91 | **3.09** | 0 | **624** | 59 |
+| And a landed scene searches the past first | 1.15 | 1.70 | 2.20 | 0 | under 100 | 71 |
+
+Closing a scene had moved the 300 newer memberships of each member. And the removals stayed stale for half a minute, in which every query scanned their bands. That had hidden the lasting cost: once all heads
+of a site are replaced, nothing among them shrinks the radius, so a query visited every one. The ratio to 250 vessels without later writes is now 1.9, or 2.3 against the faster run of those, from 2.1 and 2.3. A busy
+machine inflates the small site's figure, and no quiet run was made. About 0.3 ms of the 2.20 is the store's compaction of the removals.
+
 ## The query
 
 | option | verdict |
@@ -74,4 +88,4 @@ landing after the cache has expired reads the store for about 13 µs per member,
 - Tubes that an earlier release closed stay wide.
 - In orbit, a coast and the burn that ends it still share a tube. A landing in the past of an orbiting crowd that has since dispersed loads all of it.
   Separating them would about double the closed tubes. Neither was measured.
-- The replaced entries of a head segment are scanned until it is merged.
+- In orbit, the replaced entries of a head segment are scanned until it is merged.
