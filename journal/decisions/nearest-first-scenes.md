@@ -40,7 +40,7 @@ That last conclusion was wrong: a profile of the case with later writes showed h
 |---|---|---|---|---|---|---|
 | before | 1.21 | 2.23, 2.10 | 2.83, 2.52 | 93, 87 | 199, 188 | 195, 226 |
 | Memberships in a double-ended vector; events refreshed first | 0.95 | 1.91 | **3.09** | 0 | **624** | 59 |
-| And a landed scene searches the past first | 1.15 | 1.70 | 2.20 | 0 | under 100 | 71 |
+| And a landed scene searches the past first | 1.15 | 1.70 | 2.20 | 0 | 17 | 71 |
 
 Closing a scene had moved the 300 newer memberships of each member. And the removals stayed stale for half a minute, in which every query scanned their bands. That had hidden the lasting cost: once all heads
 of a site are replaced, nothing among them shrinks the radius, so a query visited every one. The ratio to 250 vessels without later writes is now 1.9, or 2.3 against the faster run of those, from 2.1 and 2.3. A busy

@@ -3,7 +3,7 @@
 ## Problem
 
 With 612,500 players, [three fifths of the growth](../measurements/real-machines.md#where-the-time-went) in CPU per player was scene work. Each of 16 cells answers all 5,400 new scenes a
-second, and matches its writes against all open ones. The aim was to halve that cost. **It fell by about a third.**
+second, and matches its writes against all open ones. The aim was to halve that cost. **It fell by a quarter, so that aim is missed.**
 
 ## Method
 
@@ -36,7 +36,17 @@ The real loops and workers took two to three times as long as the benchmark. Pro
 
 Quantized leaves alone raised the contact tests from 7 to 12, together with the lower member limit, whose ranking they include. The three later changes won that back.
 
-RESULT
+## Result
+
+The totals include applying updates, and the benchmark's own scheduler. The load changed between the rows.
+
+| layout, instructions | all | query workers | matching | opening and closing |
+|---|---|---|---|---|
+| a third of a cell, AVX2 | 183 to 143 | 59 to 34 | 24 to 18 | 14 to 7 |
+| the same | 226 to 174 | 72 to 40 | 28 to 21 | 17 to 8 |
+| `steady`, AVX-512, before the last change | **208 to 210** | 40 to 31 | **22 to 23** | 1.6 to 0.5 |
+
+So `steady` gains next to nothing: with 4,000 scenes its matching was already cheap, and applying updates is two fifths of the total. No run of a whole cluster compared the two builds.
 
 ## What failed
 
