@@ -3,7 +3,7 @@
 ## Problem
 
 With 612,500 players, [three fifths of the growth](../measurements/real-machines.md#where-the-time-went) in CPU per player was scene work. Each of 16 cells answers all 5,400 new scenes a
-second, and matches its writes against all open ones. The aim was to halve that cost. **It fell by a quarter, so that aim is missed.**
+second, and matches its writes against all open ones. The aim was to halve that cost. **It fell by 17 to 23% with AVX2, which the real machines have, and by 28 to 35% with AVX-512, so that aim is missed.**
 
 ## Method
 
@@ -44,6 +44,9 @@ The totals include applying updates, and the benchmark's own scheduler. The load
 |---|---|---|---|---|
 | a third of a cell, AVX2 | 183 to 143 | 59 to 34 | 24 to 18 | 14 to 7 |
 | the same | 226 to 174 | 72 to 40 | 28 to 21 | 17 to 8 |
+| the same | 219 to 181 | 71 to 42 | 27 to 23 | 18 to 9 |
+| a third of a cell, AVX-512 | 191 to 124 | 59 to 30 | 23 to 15 | 15 to 6 |
+| the same, before the last two changes | 171 to 123 | 52 to 32 | 21 to 15 | 13 to 5 |
 | `steady`, AVX-512, before the last change | **208 to 210** | 40 to 31 | **22 to 23** | 1.6 to 0.5 |
 
 So `steady` gains next to nothing: with 4,000 scenes its matching was already cheap, and applying updates is two fifths of the total. No run of a whole cluster compared the two builds.
