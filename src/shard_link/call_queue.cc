@@ -5,8 +5,7 @@
 namespace subspace {
 namespace {
 
-// A shard's calls may be milliseconds apart, and the cache keeps a line for only a few.
-constexpr size_t kPrefetchDistance = 1;
+constexpr size_t kPrefetchDistance = 4;
 constexpr size_t kMaxRetainedEncodingBytes = 512;
 constexpr size_t kMaxRetainedSlotCount = 2048;
 // One such call for each shard could overflow the link.

@@ -108,10 +108,8 @@ class Viewer {
   virtual void append_status(UniverseTime time, std::string& frame) = 0;
 
   // What append_output() reads lies along a chain of pointers. To overlap the cache misses of a
-  // batch of frames, prefetch kFrameBytes of all its viewers, and then call this with each level
-  // for all of them before the next level.
-  static constexpr size_t kFrameBytes = 256;
-  static constexpr int kPrefetchLevelCount = 5;
+  // batch of frames, call this with each level for all its viewers before the next level.
+  static constexpr int kPrefetchLevelCount = 6;
   virtual void prefetch_output(int level) const = 0;
   // The same for offer_update(). It follows prefetch_output() with the same level.
   virtual void prefetch_offer(int level) const = 0;

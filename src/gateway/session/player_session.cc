@@ -356,7 +356,6 @@ void PlayerSession::prefetch_update_state(int level) const {
 }
 
 void PlayerSession::prefetch_frame_state() const {
-  prefetch_bytes(viewer_.get(), Viewer::kFrameBytes);
   link_->prefetch_time();
   channels_.prefetch_output();
 }

@@ -33,6 +33,9 @@ struct RefreshRequest {
 // assembled while the player still has another view.
 class FocusView {
  public:
+  // Covers what a frame reads.
+  static constexpr size_t kFrameBytes = 512;
+
   FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
   FocusView(const FocusView&) = delete;
   FocusView& operator=(const FocusView&) = delete;
@@ -56,13 +59,8 @@ class FocusView {
 
   void refresh(const RefreshRequest& request);
 
-  // What a frame reads of the view itself.
-  void prefetch_frame_state() const {
-    prefetch_bytes(this, kFrameBytes);
-    prefetch_bytes(&lease_, SceneLease::kFrameBytes);
-  }
   void prefetch_pass() const;
-  // Level 1 follows prefetch_frame_state().
+  // From level 1 on, kFrameBytes must have been prefetched.
   void prefetch_offer(int level) const {
     level == 0 ? prefetch_bytes(&focus_row_, kOfferBytes) : visible_.prefetch_early_base(level - 1);
   }
@@ -103,8 +101,6 @@ class FocusView {
   const std::shared_ptr<SceneTable>& get_table() const { return table_; }
 
  private:
-  // Up to the cut distance in `filter_`.
-  static constexpr size_t kFrameBytes = 320;
   // From `focus_row_` to `focus_vessel_`.
   static constexpr size_t kOfferBytes = 40;
 

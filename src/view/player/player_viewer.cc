@@ -15,6 +15,8 @@ constexpr Milliseconds kMaxShortWarp = 1min;
 // In real time, between two readings of the tracked vessels while the view is suspended.
 constexpr Milliseconds kSamplingInterval = 400ms;
 constexpr Milliseconds kFrameJitter = 40ms;
+// Covers the members that every frame reads.
+constexpr size_t kFrameBytes = 256;
 
 RefreshRequest make_request(const Clock& clock, ClusterTime now) {
   RefreshRequest request{.time = clock.get_time(now), .log_time = now};
@@ -207,24 +209,23 @@ void PlayerViewer::update_prepared_landing() {
 }
 
 void PlayerViewer::prefetch_output(int level) const {
+  if (level == 0) return prefetch_bytes(this, kFrameBytes);
   if (state_ != State::kStreaming) return;
-  if (level == 0) return view_->prefetch_frame_state();
+  if (level == 1) return prefetch_bytes(view_.get(), FocusView::kFrameBytes);
   const VisibleSet& visible = view_->get_visible_set();
-  if (level == 1) {
-    view_->get_table()->prefetch_frame_state();
+  if (level == 2) {
+    prefetch_bytes(view_->get_table().get(), SceneTable::kFrameBytes);
     return visible.prefetch_entries();
   }
-  if (level == 2) return visible.prefetch_rows();
-  level == 3 ? visible.prefetch_versions() : visible.prefetch_payloads();
+  if (level == 3) return visible.prefetch_rows();
+  level == 4 ? visible.prefetch_versions() : visible.prefetch_payloads();
 }
 
 // A wake-up usually runs a relevancy pass.
 void PlayerViewer::prefetch_wake(int level) const {
-  if (level == 0) return prefetch_bytes(this, kFrameBytes);
-  if (awaits_only_frame()) return;
   if (level == 1) prefetch_host();
   if (level == 2) prefetch_object(&host_.get_clock());
-  if (level < 3) return prefetch_output(level - 1);
+  if (level < 3) return prefetch_output(level);
   if (state_ == State::kStreaming && !is_frame_requested_) view_->prefetch_pass();
 }
 

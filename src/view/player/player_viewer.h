@@ -43,7 +43,7 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   void append_status(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;
   void prefetch_offer(int level) const override {
-    if (state_ == State::kStreaming) view_->prefetch_offer(level);
+    if (level > 0 && state_ == State::kStreaming) view_->prefetch_offer(level - 1);
   }
 
  private:
@@ -87,11 +87,6 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   bool is_degraded() const {
     return state_ == State::kStreaming && is_expensive_ &&
            view_->get_degradation() != Degradation::kNone;
-  }
-  // The frame does all the work of a wake-up, and then schedules the next.
-  bool awaits_only_frame() const {
-    return is_frame_requested_ && state_ == State::kStreaming && !prepared_ && !is_warping_ &&
-           !is_expensive_;
   }
   // Whether `clock` has run too fast for a view since update_view() last saw no warp.
   bool has_begun_fast_warp(const Clock& clock, ClusterTime now) const;

@@ -83,7 +83,6 @@ void PlayerViewer::request_frame_if_due() {
 void PlayerViewer::on_wake() {
   if (!completeness_waiter_.is_linked())
     context_.completeness_signal.add_waiter(completeness_waiter_);
-  if (awaits_only_frame()) return;
   update_prepared_landing();
   if (!is_frame_requested_ && host_.get_log_time() != frame_log_time_) request_frame_if_due();
   if (is_frame_requested_ && !is_landing_pending() && !is_warping_ && !is_degraded())

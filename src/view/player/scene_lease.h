@@ -10,9 +10,6 @@ namespace subspace {
 // successor before the focus or the time leaves it.
 class SceneLease {
  public:
-  // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 33;
-
   SceneLease(ViewContext& context, ViewOwner& owner);
 
   // Null until the first scene has loaded.

@@ -36,8 +36,8 @@ SceneTable::SceneTable(ViewContext& context, SubscriptionPtr scene,
                        std::optional<SubspaceId> subspace, UniverseTime time,
                        Degradation degradation)
     : cursors_(context, *this, time),
-      scene_(std::move(scene)),
       context_(context),
+      scene_(std::move(scene)),
       subspace_(subspace),
       last_tick_time_(time),
       degradation_(degradation),
@@ -300,7 +300,7 @@ void SceneTable::on_version_changed(RowIndex row, const HeldVersion* previous) {
     if (next != nullptr && next->has_visitors) changed_hosts_.push_back(row);
     are_visitors_stale_ = true;
   }
-  if (!scene_) return;
+  if (!positions_) return;
   // A view of this vessel has to find its new anchor, wherever that is.
   const bool has_new_host =
       has_docking_change && (previous != nullptr ? previous->get_host() : VesselId()) !=

@@ -18,6 +18,9 @@ inline constexpr size_t kMaxPrefetchBytes = 768;
 class SceneTable final : public std::enable_shared_from_this<SceneTable>,
                          private CursorTable::Owner {
  public:
+  // Covers what a frame reads.
+  static constexpr size_t kFrameBytes = 640;
+
   // Without `scene`, the table only finds a focus, and has no positions. Without `subspace`, it
   // belongs to one warping viewer.
   SceneTable(ViewContext& context, SubscriptionPtr scene, std::optional<SubspaceId> subspace,
@@ -72,14 +75,9 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
     return !scene_ || (is_scene_loaded_ && context_.feeds.covers_all_shards());
   }
 
-  // What a frame reads of the table itself.
-  void prefetch_frame_state() const {
-    prefetch_bytes(this, kFrameCursorBytes);
-    prefetch_bytes(&scene_, kFrameMemberBytes);
-  }
   void prefetch_row(RowIndex row) const {
     prefetch_object(&cursors_.get_rows()[row]);
-    if (scene_) prefetch_object(&positions_->get_positions()[row]);
+    if (positions_) prefetch_object(&positions_->get_positions()[row]);
   }
 
   // Any `anchor_row` is safe.
@@ -98,7 +96,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   std::vector<RowIndex> list_visitors(RowIndex host) const;
   // Changes whenever a vessel appears, vanishes, docks, undocks or jumps.
   uint32_t get_jump_count() const {
-    return scene_ ? positions_->get_jump_count() : cursors_.get_event_revision();
+    return positions_ ? positions_->get_jump_count() : cursors_.get_event_revision();
   }
 
   // Rises, and notifies the signal, whenever viewers may have work sooner than they know.
@@ -110,10 +108,6 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   void record_deliveries(size_t version_count);
 
  private:
-  static constexpr size_t kFrameCursorBytes = 144;
-  // From `scene_` to the jump count in `positions_`.
-  static constexpr size_t kFrameMemberBytes = 264;
-
   struct Watch {
     SubscriptionPtr subscription;
     UniverseTime required_until;
@@ -138,8 +132,8 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
 
   // In the order of how often frames read them.
   CursorTable cursors_;
-  const SubscriptionPtr scene_;
   ViewContext& context_;
+  const SubscriptionPtr scene_;
   std::optional<SubspaceId> subspace_;
   UniverseTime next_tick_time_ = kDistantPast;
   UniverseTime last_tick_time_;
@@ -158,7 +152,6 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   // Their visitors have yet to be required.
   std::vector<RowIndex> changed_hosts_;
   ViewerGroup viewers_;
-  // Set if `scene_` is, which a frame tests instead, since its cache line is loaded.
   std::optional<PositionTable> positions_;
 
   HashMap<VesselId, RowIndex> rows_by_vessel_;
