@@ -45,6 +45,7 @@
 | [event-loop](decisions/event-loop.md) | Event loop and transport |
 | [event-stream](decisions/event-stream.md) | The event stream, and operators' writes |
 | [feed-credit](decisions/feed-credit.md) | Feeds with credit |
+| [frame-transport](decisions/frame-transport.md) | Stored keys, batches in two phases, and the limit of a gateway loop |
 | [gateway-cost](decisions/gateway-cost.md) | What a gateway's CPU is spent on |
 | [gateway-ticks](decisions/gateway-ticks.md) | Gateway loops that wake at fixed ticks |
 | [flight-plans](decisions/flight-plans.md) | Flight plans |

@@ -63,6 +63,8 @@ We had expected to store expanded keys. They would save another 0.1 cores at mos
 chose the last row. Its AVX2 code precomputes fewer hash keys, and was no faster at 400 bytes (391 against
 339). The library exists only for x86-64, so OpenSSL still serves other processors and the other two suites.
 
+Datagram keys were [later stored after all](frame-transport.md).
+
 Two clusters of 30,000 players ran side by side: the cipher took 0.345 cores before, and 0.143 after.
 
 ## Measured alone
