@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "unit/node/cluster_fixture.h"
 
@@ -234,6 +235,25 @@ TEST_P(LoadedCluster, GrowsFromTwoNodes) {
   ASSERT_TRUE(wait_until_healthy());
   cluster_->kill_node(NodeId(1));
   verify_launches();
+}
+
+TEST_P(LoadedCluster, GrowsToThreeDataNodesPerShard) {
+  start_cluster();
+  const size_t shard_count = get_status().groups_size() - 1;
+  std::vector<NodeId> new_nodes;
+  while (new_nodes.size() < 3 * (shard_count - 1)) new_nodes.push_back(cluster_->create_node());
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes(new_nodes));
+  SUBSPACE_ASSERT_OK(cluster_->wait_until_ready());
+  ASSERT_TRUE(wait_until_healthy());
+  const internal::ClusterStatus status = get_status();
+  std::set<uint32_t> replica_nodes;
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    const auto& nodes = status.groups(static_cast<int>(shard)).placement().nodes();
+    replica_nodes.insert(nodes.begin(), nodes.end());
+  }
+  EXPECT_EQ(replica_nodes.size(), 3 * shard_count);
+  verify_launches();
+  EXPECT_LT(max_write_latency_, kMaxStall);
 }
 
 TEST_P(LoadedCluster, RecoversWithoutLostNodeOnlyOnCommand) {
