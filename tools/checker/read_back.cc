@@ -35,7 +35,8 @@ class UniverseReader {
 
   // `live_vessel_count` is the sum over all readers.
   Status finish_read_back(uint64_t live_vessel_count) {
-    SUBSPACE_RETURN_IF_ERROR(read_status());
+    // Logins that expire meanwhile send messages, and so do the other parts of a run.
+    SUBSPACE_RETURN_IF_ERROR(wait_until_idle());
     if (live_vessel_count == universe_.vessel_count() || options_.part_count > 1)
       return absl::OkStatus();
     SUBSPACE_RETURN_IF_ERROR(list_vessels());
