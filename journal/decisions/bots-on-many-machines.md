@@ -21,5 +21,20 @@ alone has violations, as it must: the other parts' trades are missing. [real-mac
 26 to 33 s, most of it for the last third of the bots, probably because refused logins back off. At 300 a second it took 5 s. The full-size ramp, planned for
 24 s, takes 55 s, so a lower `ramp_logins_per_node_second` may shorten it too. That was not tried.
 
-**Open.** A check needs all parts' records, so there is no checked sample of a large run. Each part allocates the per-bot tables of the whole plan,
+## A checked sample
+
+The records of 600,000 players would take 30 GB, by the size of one part's, and have 150 million updates. So only some parts record, and each checks its own record on its own machine.
+
+| option | why not |
+|---|---|
+| All parts record their writes, and a few their frames | The writes are what fills the checker's memory, and they would have to be gathered. |
+| A separate cohort that meets no other player | It would miss the storm, the stations and the shared channels. |
+| **One part's record, in which other players' events need no request** | Chosen. Those events are still checked for order, both halves, goods and ports. |
+
+A sample proves everything about its own players' writes, clocks and chat, and that all they saw reads back. It cannot tell that a view lacks another part's vessel or recent write.
+
+The read-back of 450,000 vessels first took 78 s, because a gateway runs only a few page reads at a time. With 24 clients spread over the gateways it takes 12 to 25 s. Its final status was a single reading, which
+[once](../measurements/real-machines.md#the-second-series) counted an unconfirmed message, probably in flight; it now waits up to 30 s for none, as the first reading does.
+
+**Open.** Each part allocates the per-bot tables of the whole plan,
 about 0.8 GB at 600,000 players.

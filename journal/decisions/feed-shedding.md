@@ -20,6 +20,9 @@ unwound completely before the first feed was back. The planner also had to chang
 The utilization is wall time, so it includes what a host withholds. A step's cost to a partner is taken as proportional to its whole load, which errs on the safe side. In a model of 5,000 random cells, every one settles within 12 steps,
 and no receiver passes 70% (`FeedSheddingTest`).
 
+In [run 16](../measurements/real-machines.md#the-second-series), 10 of 36 data nodes shed feeds at some time, and no cell collapsed. We have no run with the same build and without shedding, so **its own gain on real machines is not isolated**. It cannot help
+a cell that lacks a replica, as in run 17. It also leaves feeds on a slow disk, whose reads then delay landings (run 12). The levels of run 16 changed 108 times in 140 s, so on such hosts they do not settle.
+
 ## Several barriers in flight
 
 A gateway sent a barrier only after the previous one had passed on every feed. So a landing waited for the slowest feed three times: for its scene, for the previous barrier and for its own. Up to eight

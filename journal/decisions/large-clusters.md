@@ -49,7 +49,7 @@ With ten cells, some replica always had a slow-node verdict. Run 4 showed three 
 - Feeds returned only after all routes of the cluster had been stable for 15 to 30 s, which never happened. Now each feed waits only for its own shards. This has no test of its own.
 
 Moves off slow nodes fell from 4.4 to 0.9 a second per gateway in run 5, which had other hosts and other changes too. **It did not save that run.** A verdict needs only 15 ms of round trip, which hurts
-acknowledgements but hardly a view, and the move costs the other replicas half as much load again. The next step is to move feeds only if the receivers have the capacity, or only for a much longer delay.
+acknowledgements but hardly a view, and the move costs the other replicas half as much load again. Feeds now [move only if the receivers have the capacity](feed-shedding.md).
 
 ## The shard count
 
@@ -63,8 +63,24 @@ A universe keeps its shards, so a large default would let it grow without a spli
 That is 11%, against the 3% that we would accept, and it falls on the commit loop. **The default stays, and growth beyond 24 data nodes needs a split**, which is not built. 24 shards fill eight cells with one leader per node,
 and [growth to twelve nodes](../measurements/growth.md) works. A split at restore is the smaller step, since a backup is one cut with no mailbox in motion; it costs an outage, which an online split would avoid.
 
+## A change of leader
+
+Each node attaches to a new leader, and gets the shard's populations. The leader also sent all departures of the last minute, by our estimate 12,000 for each of 86 nodes. `Attach` now names the time up to which the node has them. That gain was not measured.
+
+Every node kept a shard's populations in a sorted array, which moved thousands of entries per change. With a hash table, following them takes **1.5% of a gateway's core instead of 4.7%** at 600,000 players (profiles of runs 16 and 11, which also differ in their compiler, and the second of which had failed).
+
+The same change of leader made [every reader of a channel read its backlog](../bugs/leader-change-multiplies-chat-reads.md).
+
+## Fewer shards instead of a split
+
+We had assumed that a data node needs a shard to lead, so that 24 shards end at 24 data nodes. It needs only a replica: 24 shards fill 12 cells with two scene loops per node, or 24 cells with one. Fewer shards also mean fewer leaders for each gateway to write to, and fewer feeds that
+each query a scene. Run 16 served 612,500 players on the 24 shards of a small universe, with 9,900 frames a second per gateway instead of 14,000, and `GrowsToThreeDataNodesPerShard` covers the growth. **A split is still not built**, so a shard's leader bounds a
+universe of 24 shards; the main loops were 60% busy at the median and 81% at worst.
+
+The limit of 48 data nodes is now 192. Only the test's search for a cover was exponential; it now runs on each cell by itself. Run 17 had 60.
+
 ## Not changed
 
-- Attachments, barriers and chat subscriptions are still per loop, and progress frames per loop and shard. `AttachmentSet::send_frames` took 1 to 2% of a data node's main loop at 600,000 players.
-- The limit of 48 data nodes. Run 7 used all of them. With 96, the placement tests did not finish within ten minutes, probably in their exhaustive search for a cover.
-- Scene queries and matching, which are three fifths of the growth at 600,000. More cells divide neither the queries nor the scenes that each cell holds.
+- Attachments, barriers and chat subscriptions are still per loop, and progress frames per loop and shard. In run 11 a leader spent about 1% of a core in `AttachmentSet`, and passed 600 barriers a second, so merging them gains little. What costs is the frame per round
+  between each gateway and each leader: a gateway's main loop takes 0.09 cores at 60,000 players, 0.20 at 600,000 and 0.25 at a million, mostly in system calls and wake-ups. Each such frame carries updates.
+- Scene queries and matching are still over half of the growth at 600,000. More cells divide neither the queries nor the scenes that each cell holds.

@@ -16,6 +16,8 @@
 8. The same for the final build, with 240,000 between them. Then: what fails first at 1,000,000?
 9. On the base's machines: does load leave one with a slow disk, or a slow link, within 10 s? With three zones 2 ms apart, how long do writes and views wait when one goes silent?
 
+Runs 1 to 9 answer questions 1 to 6, and [the second series](#the-second-series) the others.
+
 ## Setup
 
 Virtual machines with 8 AMD EPYC cores, at least 2 ms apart, whose speeds differ between hosts. Their traffic passes through user-space tunnels, which took another 0.13 to 0.45 cores
@@ -104,3 +106,83 @@ The ramp matters for the same reason. Run 4 began with 38,000 new scenes a secon
 | 1 | That third machine is cut off and loses power | Writes waited up to 0.64 s, and views 1.1 s. It had shed its load before. |
 | 7 | 12,000 players sync to one station within 3 s | Their `landing` p99 was 2.2 s, and 54% of their view time was then degraded. Bystanders' p99 of `update_ack` rose from 336 to 623 ms, and of `landing` from 688 to 918 ms. |
 | 7 | During that storm, one data machine is cut off and loses power | On the median gateway, writes waited up to 1.0 s and views 2.0 s. Writes resumed within 2 s on 37 of 40 gateways, and views within 5 s on 39. The worst, **88 s and 6.1 s**, were on the gateway whose bots already lagged by 38 s. The fault came only 4 s before the end of the measurement, so later effects were not seen. |
+
+## The second series
+
+The same kind of machine, with 12,000 bots on each gateway machine and two scene loops on each data machine. Admission control was off. Each ran once, and all took 363 core-hours. Runs 11 and 14 to 17 are `launch_day`, whose first 60 s are `steady` and 2% more players.
+Build E is a9193786 with [feed shedding](../decisions/feed-shedding.md). Build F is b4571f99, and G is F with profile guidance. Waits are the median and the worst window's p99 of those 60 s, in ms.
+
+| run | build | players | data + gateway machines | shards | cores | per player | `update_ack` | `update_delivery` | `landing` | `chat` | result |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 10 | E | 60,000 | 3 + 5 | 24 | | | | | | | Two data machines lost 2.3 and 2.5 cores, and up to half of a second's acknowledgements were late. We ended it during the check. |
+| 11 | E | 612,500 | 36 + 50 | 24 | | | | | | | **Failed in the ramp**, by [chat reads after a change of leader](../bugs/leader-change-multiplies-chat-reads.md). |
+| 12 | F | 60,000 | 3 + 5 | 24 | 10.8 | | 11, 23 | 68, 92 | 63, 104 | 43, 63 | Every wait met in the 20 s before its faults. Unchecked. |
+| 14 | G | 61,250 | 3 + 5 | 24 | 10.3 | 1 | 13, 33 | 70, 98 | 68, 113 | 46, 72 | `update_ack` missed. It ran beside run 15, on other machines. |
+| 15 | G | 245,000 | 12 + 20 | 24 | 44.1 | 1.07 | 14, 90 | 74, 188 | 84, 254 | 53, 152 | **Six waits missed**, and rejected for one part's bot lag of 143 ms. |
+| 16 | G | 612,500 | 36 + 50 | 24 | 143.5 | **1.39** | 22, 121 | 84, 246 | 129, 344 | 70, 205 | **Six waits missed**, and rejected for one part's bot lag of 1.7 s. |
+| 17 | G | 1,020,853 | 60 + 84 | 40 | 280.1 | 1.63 | 28, 129 | 86, 328 | 233, 10,486 | 86, 254 | **Seven waits missed**; 4.6% of the view time was incomplete. The ramp took 118 s instead of 70. |
+
+The waits are also missed against 1.25 times run 14's. The margin of the CPU ratio is smaller than the difference between two runs. Run 16's cores include 1.7 from the log of the machine that later lost its power, and with it its report.
+
+| run | 14 | 15 | 16 | 17 |
+|---|---|---|---|---|
+| stolen cores per data machine: median, p90, worst | 0.5, 1.0, 1.0 | 0.2, 2.3, 2.4 | 0.6, 2.0, 2.5 | 0.4, 1.4, 3.7 |
+| the same per gateway machine | 0.3, 1.1, 1.1 | 0.3, 1.7, 2.5 | 0.5, 1.8, 3.2 | 0.3, 1.4, 2.0 |
+| the gateways' own p99 of `update_ack`: best, median, p90, worst | 23, 25, 42, 42 | 43, 47, 70, 319 | 62, 68, 92, 2,163 | 92, 100, 119, 295 |
+| the same for `landing` | 109, 111, 121, 121 | 156, 172, 250, 369 | 262, 303, 369, 623 | 467, 1,589, 10,748, 11,010 |
+| checked: players, millions of writes, violations | 12,289, 2.7, 0 | 12,226, 3.0, **1** | 61,250, 36, 0 | 36,497, 15, 0 |
+
+Run 15's violation was one unconfirmed message in the final status, which was a single reading. We take it for a message in flight, but the record is gone, so that is not proven. Runs 16 and 17 waited for such messages.
+
+### Where the time went
+
+Runs 14 to 17 took 3.4, 3.6, 4.7 and 5.5 times the limit of 3.0 cores per 60,000 players.
+
+| players | threads | count | cores | computing | kernel | disk | runnable | idle | busy: median, p90, worst node |
+|---|---|---|---|---|---|---|---|---|---|
+| 61,250 | gateway loops | 15 | 6.5 | 21% | 22% | 0% | 2% | 54% | 48, 52, 52% |
+| | main loops of data nodes | 3 | 1.2 | 30% | 10% | 0% | 1% | 58% | 41, 47, 47% |
+| | scene loops | 6 | 1.0 | 14% | 3% | 0% | 0% | 83% | 15, 20, 20% |
+| | query workers | 12 | 0.2 | 1% | 0% | 0% | 0% | 98% | 2, 2, 2% |
+| | main loops of gateways | 5 | 0.5 | 3% | 6% | 0% | 3% | 88% | 13, 17, 17% |
+| | `log` | 3 | 0.1 | 1% | 4% | 21% | 0% | 74% | 26, 33, 33% |
+| 245,000 | gateway loops | 60 | 24.8 | 20% | 21% | 0% | 5% | 53% | 47, 55, 59% |
+| | main loops of data nodes | 12 | 5.3 | 32% | 12% | 0% | 4% | 52% | 49, 52, 57% |
+| | scene loops | 24 | 5.5 | 19% | 4% | 0% | 2% | 75% | 25, 30, 36% |
+| | query workers | 48 | 1.9 | 4% | 0% | 0% | 1% | 95% | 4, 8, 9% |
+| | main loops of gateways | 20 | 2.8 | 5% | 9% | 0% | 7% | 79% | 19, 31, 33% |
+| | `log` | 12 | 0.5 | 1% | 4% | 21% | 0% | 74% | 20, 46, 48% |
+| 612,500 | gateway loops | 150 | 69.3 | 23% | 23% | 0% | 8% | 45% | 54, 65, 71% |
+| | main loops of data nodes | 35 of 36 | 16.2 | 31% | 15% | 0% | 10% | 43% | 60, 72, 81% |
+| | scene loops | 70 | 22.6 | 27% | 5% | 0% | 7% | 60% | 40, 54, 63% |
+| | query workers | 140 | 11.1 | 7% | 1% | 0% | 5% | 87% | 13, 19, 26% |
+| | main loops of gateways | 50 | 9.9 | 9% | 11% | 0% | 12% | 68% | 32, 41, 52% |
+| | `log` | 35 | 1.5 | 1% | 4% | 28% | 1% | 67% | 34, 44, 47% |
+| 1,020,853 | gateway loops | 252 | 128.3 | 27% | 24% | 0% | 10% | 39% | 62, 71, 81% |
+| | main loops of data nodes | 60 | 31.0 | 35% | 17% | 0% | 14% | 34% | 68, 80, 87% |
+| | scene loops | 120 | 49.5 | 36% | 5% | 0% | 11% | 48% | 51, 64, 81% |
+| | query workers | 240 | 29.2 | 11% | 1% | 0% | 9% | 79% | 20, 29, 40% |
+| | main loops of gateways | 84 | 20.9 | 12% | 13% | 0% | 16% | 60% | 41, 49, 58% |
+| | `log` | 60 | 2.2 | 1% | 3% | 22% | 2% | 72% | 26, 37, 48% |
+
+**Why the last were last.** No loop of run 16 was saturated. Even the best gateway had an `update_ack` p99 of 62 ms, so that tail comes from the data side, where a tenth of the machines lost two cores or more. With 24 leaders, one slow one holds 4% of the updates.
+Only two data nodes got a verdict during the measurement, so most of those hosts were too little slower to lose their leaderships. We did not trace single updates. The worst gateway's host withheld up to 4.4 cores, and its bots lagged by 1.5 s before any fault; they cannot leave their machine.
+
+**What fails first** at a million is a cell without its third replica. That node [repeated its snapshots](../bugs/replica-repeats-snapshots-after-import.md), and its partners' scene loops were 74 to 89% busy. In another cell, two slower hosts reached 88 and 92%. Which of them caused
+the landings of 10 s was not traced. Each scene loop opens a third of all scenes whatever the number of cells, so more machines would not give that reserve.
+
+### Faults
+
+Runs 12 and 13 had three zones at least 2 ms apart, and each fault lasted 38 s. Run 13 is build F with 12,000 players on three nodes of the default layout; its bots were on a fourth machine, and could follow redirects. It was checked whole, with no violation,
+but rejected for a bot lag of 213 ms. Waits are the p99 of `update_ack`, `update_delivery` and `landing` in ms.
+
+| run | fault | result |
+|---|---|---|
+| 12 | One data machine's disk is limited to 100 operations a second | Named after 1 s. From 10 s on **43, 117 and 500**. Feeds stay on a slow disk: two gateways' landings took 600 ms, and the others' 120. |
+| 13 | The same | Named after 3 s. From 10 s on 25, 90 and 98. |
+| 12 | One data machine sends 100 ms late | Named after 1 s, and all its feeds left at once. From 5 to 10 s, 23, 92 and 109. In the next 20 s **51, 123** and 127, with `update_ack` at 19 to 26 ms on three gateways and 60 to 70 on the two whose hosts withheld most. Writes waited up to 0.84 s, and views 0.89 s. |
+| 13 | The same | Named after 2 s. **Over 80% of the acknowledgements were late for 13 s**, and 1 to 4% from then on. When the players returned, **writes waited up to 8.9 s and views 9.5 s**, while the bots lagged by 1.2 s. Client traffic crossed the tunnels, so the cause may be those. |
+| 12 | One zone goes silent, with a data machine and a gateway machine | On the other four gateways, writes waited up to 0.92 s and views 1.05 s. Three of them then had **44 to 47**, 98 to 104 and 127 to 147, and one on a slow host 205, 803 and 492. The silent gateway's bots were cut off with it. |
+| 13 | One zone goes silent, and 3,600 players reconnect | Writes waited up to 1.96 s, and views 4.7 s. From 5 s on, every wait was met. |
+| 16 | 12,000 players sync to one station within 3 s | Their `landing` p99 was 1.6 s, and 12% of their view time was degraded. Bystanders had 135, 287 and 672. |
+| 16 | 15 s later, a shard's leader is cut off and loses power | On 49 gateways, writes waited 0.9 to 1.6 s, and views 1.0 to 3.3 s. **On the one with the lagging bots, 4.5 and 9.8 s.** In the 60 s from 5 s after it, bystanders had 135, 352 and 1,032, and 18% of the crowd's view time was degraded. |
