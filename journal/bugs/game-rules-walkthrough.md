@@ -19,6 +19,6 @@ Not tried: purchases from thinned history, the object store, more than three nod
 
 ## Limits that a studio may not expect
 
-- The operator cannot rename a module or split it off. An offensive name stays until a player splits the module off, or the operator removes the whole station.
-- A mispriced vendor offer cannot be withdrawn from players who are behind the station's newest version, and its stock is unlimited. One write far ahead keeps it open.
+- The operator could not rename a module, or withdraw a mispriced vendor offer from players behind the station's newest version.
+  [Both are fixed](../decisions/stations-and-shops.md#suspending-an-offer). The operator still cannot split a module off.
 - A pilot who sent 25 updates a second got `STALE` for 6 of 100, during 30 purchases.

@@ -28,6 +28,12 @@ A launch is checked in the actor's shard before the allowances are charged. The 
 A claim in the token would outlive its revocation, and the log would need it in each login. A flag of the account is replicated already.
 Its change ends the login, so a gateway reads it once, from the `Welcome`.
 
+## The checker
+
+It first judged only accepted states, and exempted a player who had ever been a service. Now one measurement of a step serves both directions: an accepted state must not exceed a limit by
+more than the checker's rounding, and a refusal must come within that rounding of one, for some head that the request may have met. It does not judge the reach of a wreck, or a
+refusal that changes the central body. The role and each suspended offer are flags that requests set between their sending and their acknowledgement (`operator_flags.cc`).
+
 ## Results
 
 On a 32-core machine with a load of 45 to 65, so CPU time means more than latency. No profile guidance.

@@ -37,6 +37,23 @@ The limit of this design: a change of the offers has the stamp of the station's 
 It is a `Purchase` and not a flag of `Trade`, because a released client would otherwise see offers that it cannot accept, and the scheduler treats the two differently.
 The event names the station's version that was read, which gives the checker an exact witness.
 
+## Suspending an offer
+
+That limit let players behind the head buy a mispriced offer without bound.
+
+| option | verdict |
+|---|---|
+| A version of the station at an earlier stamp | It rewrites history, which no write does. Rejected. |
+| A list in the station's head, which the gateway also reads | The head may be in the buyer's future, or a removal that cleanup deletes, and the read would race with the change. Rejected. |
+| A flag that stops all purchases at a station | It also closes the correct offers to all players in the past. Rejected. |
+| A setting of (station, offer id), where station 0 is every station (chosen) | Settings already reach every shard through its log before the request returns, and are in backups. The decision is one comparison. |
+
+One import can give a wrong price to thousands of stations, hence station 0. Requests add and remove single entries, because two operators who each replaced the list would lose one
+suspension. The removal of an absent entry is refused, so a mistyped id does not report success. The code is `PERMISSION_DENIED`: with `NOT_FOUND` a client would
+take the station or its view for outdated. No log before rules version 4 has a purchase, so replays need no new rule.
+
+`RenameVessel.module_id` renames a module. It is behind `supports_modules`, since an earlier release logged an unknown field and renamed the vessel.
+
 ## Checks
 
 The checker compares the ports before and after as sets of (occupant, contributing module, index), which share no logic with the server's renumbering.

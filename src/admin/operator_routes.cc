@@ -1,10 +1,12 @@
 #include "admin/operator_routes.h"
 
 #include <xxhash.h>
+#include <algorithm>
 #include <set>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <google/protobuf/struct.pb.h>
 
 #include "model/reply.h"
 #include "model/version.h"
@@ -59,6 +61,26 @@ void execute_request(Node& node, const Identity& caller, XXH128_hash_t ids,
       });
 }
 
+// A message cannot distinguish an empty list from an absent one, but its JSON can.
+Status reset_empty_lists(const std::string& body, v1::ChangeSettings& change) {
+  google::protobuf::Struct json;
+  SUBSPACE_RETURN_IF_ERROR(decode_json(body, json));
+  const auto* descriptor = v1::Settings::descriptor();
+  for (const auto& [key, value] : (*json.mutable_fields())["settings"].struct_value().fields()) {
+    if (!value.has_list_value() || !value.list_value().values().empty()) continue;
+    const FieldDescriptor* field = descriptor->FindFieldByName(key);
+    if (field == nullptr) field = descriptor->FindFieldByCamelcaseName(key);
+    if (field == nullptr || !field->is_repeated()) continue;
+    if (field->number() != v1::Settings::kGoodAllowancesFieldNumber ||
+        !change.keeps_other_allowances()) {
+      change.add_reset_names(field->name());
+    }
+  }
+  // The order of a map varies, and a retry must be the same request.
+  std::sort(change.mutable_reset_names()->begin(), change.mutable_reset_names()->end());
+  return absl::OkStatus();
+}
+
 void serve_request(Node& node, const FieldDescriptor& kind, RouteRequest request,
                    const HttpResponder& respond) {
   EventLoop& loop = node.get_context().loop;
@@ -77,7 +99,10 @@ void serve_request(Node& node, const FieldDescriptor& kind, RouteRequest request
   const size_t body_bytes = request.body.size();
   auto decode = [&kind, request = std::move(request), decoded] {
     auto* body = v1::OperatorRequest::GetReflection()->MutableMessage(&**decoded, &kind);
-    if (Status status = decode_request_body(request, *body); !status.ok()) *decoded = status;
+    Status status = decode_request_body(request, *body);
+    if (status.ok() && (*decoded)->change_settings().has_settings())
+      status = reset_empty_lists(request.body, *(*decoded)->mutable_change_settings());
+    if (!status.ok()) *decoded = status;
   };
   run_conversion(loop, body_bytes, std::move(decode), std::move(execute));
 }

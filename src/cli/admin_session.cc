@@ -80,6 +80,14 @@ Status print_text(const std::string& text) {
   return absl::ErrnoToStatus(errno, "cannot write to standard output");
 }
 
+StatusOr<v1::OperatorResult> AdminSession::read_vessel() const {
+  SUBSPACE_ASSIGN_OR_RETURN(const int64_t read_time, parse_read_time());
+  v1::OperatorRequest request;
+  request.mutable_get_vessel()->set_vessel_id(vessel_id);
+  request.mutable_get_vessel()->set_time(read_time);
+  return send_request(request);
+}
+
 AdminCommand& AdminCommand::add_player() {
   add_option("player", arguments.player_id, {1}, "The player id", Presence::kRequired);
   return *this;
@@ -123,6 +131,7 @@ void add_admin_commands(CommandLine& program) {
   add_settings_commands(admin);
   add_account_commands(admin);
   add_vessel_commands(admin);
+  add_vendor_commands(admin);
   add_event_stream_command(admin);
   add_chat_commands(admin);
   add_import_commands(admin);

@@ -16,6 +16,8 @@ namespace subspace {
 struct AdminArguments {
   uint64_t player_id = 0;
   uint64_t vessel_id = 0;
+  uint64_t module_id = 0;
+  uint64_t offer_id = 0;
   uint64_t group_id = 0;
   uint64_t good_id = 0;
   uint64_t quantity = 0;
@@ -40,6 +42,7 @@ struct AdminArguments {
   bool starts_at_latest = false;
   bool selects_duplicates = false;
   bool selects_announcements = false;
+  bool selects_all_stations = false;
   bool prints_ids = false;
 };
 
@@ -59,6 +62,9 @@ struct AdminSession : AdminArguments {
 
   // --time, or the end of all histories without it.
   StatusOr<int64_t> parse_read_time() const;
+
+  // The vessel `vessel_id` at that time.
+  StatusOr<v1::OperatorResult> read_vessel() const;
 
   const ConnectionArguments& connection;
   mutable AdminClient client;
@@ -89,6 +95,7 @@ void add_event_stream_command(CommandLine& admin);
 void add_import_commands(CommandLine& admin);
 void add_settings_commands(CommandLine& admin);
 void add_universe_commands(CommandLine& admin);
+void add_vendor_commands(CommandLine& admin);
 void add_vessel_commands(CommandLine& admin);
 void add_vessel_listing_command(CommandLine& vessel);
 

@@ -54,28 +54,21 @@ Status change_cargo(const AdminSession& session) {
   return session.run_request(request);
 }
 
-StatusOr<v1::OperatorResult> read_vessel(const AdminSession& session) {
-  SUBSPACE_ASSIGN_OR_RETURN(const int64_t time, session.parse_read_time());
-  v1::OperatorRequest request;
-  request.mutable_get_vessel()->set_vessel_id(session.vessel_id);
-  request.mutable_get_vessel()->set_time(time);
-  return session.send_request(request);
-}
-
 Status show_vessel(const AdminSession& session) {
-  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, read_vessel(session));
-  return session.print_result(result, format_vessels(result));
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, session.read_vessel());
+  return session.print_result(result, format_vessels(result) + format_modules(result));
 }
 
 Status rename_vessel(const AdminSession& session) {
   v1::OperatorRequest request;
   request.mutable_rename_vessel()->set_vessel_id(session.vessel_id);
   request.mutable_rename_vessel()->set_name(session.name);
+  request.mutable_rename_vessel()->set_module_id(session.module_id);
   return session.run_request(request);
 }
 
 Status undock_vessel(const AdminSession& session) {
-  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, read_vessel(session));
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, session.read_vessel());
   const v1::VesselAttributes& attributes = result.vessels().vessels(0).version().attributes();
   const auto undock_pair = [&](uint64_t visitor_id, uint64_t host_id) {
     v1::OperatorRequest request;
@@ -175,6 +168,8 @@ void add_vessel_commands(CommandLine& admin) {
   AdminCommand rename = add_admin_command(vessel, "rename", "Rename a vessel", rename_vessel);
   rename.add_vessel().add_option("name", rename.arguments.name, "The new name",
                                  Presence::kRequired);
+  rename.add_option("--module", rename.arguments.module_id, {1},
+                    "Rename this module of the vessel instead");
   add_admin_command(vessel, "undock", "Undock a visitor, or all visitors of a host", undock_vessel)
       .add_vessel();
   AdminCommand remove = add_admin_command(vessel, "remove", "Remove vessels", remove_vessels);

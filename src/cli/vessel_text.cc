@@ -18,14 +18,6 @@ std::string format_enum_name(const std::string& name, const char* prefix) {
 
 std::string format_optional_id(uint64_t id) { return id != 0 ? std::to_string(id) : "-"; }
 
-std::string format_cargo(const v1::VesselAttributes& attributes) {
-  std::vector<std::string> entries;
-  for (const v1::Goods& goods : attributes.cargo()) {
-    entries.push_back(fmt::format("{}={}", goods.good_id(), goods.quantity()));
-  }
-  return entries.empty() ? "-" : fmt::format("{}", fmt::join(entries, ","));
-}
-
 }  // namespace
 
 std::string format_write_kind(const v1::VesselVersion& version) {
@@ -57,9 +49,28 @@ std::string format_vessels(const v1::OperatorResult& result) {
                   format_optional_id(attributes.owner_id()),
                   format_enum_name(v1::VesselStatus_Name(vessel.status()), "VESSEL_STATUS_"),
                   format_optional_id(attributes.host_id()), format_time(vessel.version().stamp()),
-                  format_cargo(attributes), escape_text(attributes.name()));
+                  format_goods(attributes.cargo()), escape_text(attributes.name()));
   }
   return table.format();
+}
+
+std::string format_modules(const v1::OperatorResult& result) {
+  const auto& modules = result.vessels().vessels(0).version().attributes().modules();
+  TextTable table({"module", "kind", "owner", "port", "name"});
+  for (const v1::Module& module : modules) {
+    table.add_row(module.module_id(),
+                  format_enum_name(v1::VesselKind_Name(module.kind()), "VESSEL_KIND_"),
+                  format_optional_id(module.owner_id()), module.port(), escape_text(module.name()));
+  }
+  return modules.empty() ? "" : "\n" + table.format();
+}
+
+std::string format_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& list) {
+  std::vector<std::string> entries;
+  for (const v1::Goods& goods : list) {
+    entries.push_back(fmt::format("{}={}", goods.good_id(), goods.quantity()));
+  }
+  return entries.empty() ? "-" : fmt::format("{}", fmt::join(entries, ","));
 }
 
 }  // namespace subspace

@@ -651,4 +651,11 @@ Refusal RequestValidator::check_imported_vessels(const v1::CreateVessels& reques
   return std::nullopt;
 }
 
+bool is_offer_suspended(const v1::Settings& settings, VesselId station, uint32_t offer_id) {
+  return std::ranges::any_of(settings.suspended_offers(), [&](const v1::SuspendedOffer& entry) {
+    return entry.offer_id() == offer_id &&
+           (entry.station_id() == 0 || entry.station_id() == station.value);
+  });
+}
+
 }  // namespace subspace

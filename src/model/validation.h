@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/ids.h"
 #include "model/refusal.h"
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
@@ -78,5 +79,7 @@ class RequestValidator {
   const v1::Settings& settings_;
   const SolarSystem& solar_system_;
 };
+
+bool is_offer_suspended(const v1::Settings& settings, VesselId station, uint32_t offer_id);
 
 }  // namespace subspace

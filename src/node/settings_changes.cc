@@ -69,6 +69,31 @@ void add_other_allowances(const v1::Settings& stored, v1::Settings& requested) {
   }
 }
 
+Status change_suspended_offers(const v1::ChangeSettings& change, v1::Settings& settings) {
+  auto& entries = *settings.mutable_suspended_offers();
+  // These bound the searches below.
+  SUBSPACE_RETURN_IF_ERROR(check_suspended_offers(entries));
+  SUBSPACE_RETURN_IF_ERROR(check_suspended_offers(change.add_suspended_offers()));
+  const auto find_entry = [&](const v1::SuspendedOffer& offer) {
+    return std::ranges::find_if(entries, [&](const v1::SuspendedOffer& entry) {
+      return entry.station_id() == offer.station_id() && entry.offer_id() == offer.offer_id();
+    });
+  };
+  for (const v1::SuspendedOffer& offer : change.remove_suspended_offers()) {
+    const auto entry = find_entry(offer);
+    if (entry == entries.end()) {
+      return absl::InvalidArgumentError(
+          fmt::format("setting suspended_offers has no entry with station_id {} and offer_id {}",
+                      offer.station_id(), offer.offer_id()));
+    }
+    entries.erase(entry);
+  }
+  for (const v1::SuspendedOffer& offer : change.add_suspended_offers()) {
+    if (find_entry(offer) == entries.end()) *entries.Add() = offer;
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 StatusOr<v1::Settings> merge_settings(const v1::Settings& stored,
@@ -86,6 +111,7 @@ StatusOr<v1::Settings> merge_settings(const v1::Settings& stored,
   if (change.keeps_other_allowances()) add_other_allowances(merged, replacements);
   reflection.ListFields(replacements, &fields);
   reflection.SwapFields(&merged, &replacements, fields);
+  SUBSPACE_RETURN_IF_ERROR(change_suspended_offers(change, merged));
   SUBSPACE_RETURN_IF_ERROR(check_transition(stored, merged));
   SUBSPACE_RETURN_IF_ERROR(make_universe_rules(merged).status());
   return merged;

@@ -22,7 +22,8 @@ struct SettingRange {
 Status check_ranges(const v1::Settings& settings) {
   constexpr int64_t kDayMs = kDay.count();
   constexpr int64_t kMaxIntervalMs = kMaxUniverseTime.value / 2;
-#define SUBSPACE_RANGE(name, minimum, maximum) {#name, settings.name(), minimum, maximum}
+#define SUBSPACE_RANGE(name, minimum, maximum) \
+  { #name, settings.name(), minimum, maximum }
   const SettingRange ranges[] = {
       SUBSPACE_RANGE(shard_count, 1, 4096),
       SUBSPACE_RANGE(max_warp_rate, 2, 10'000'000),
@@ -137,9 +138,29 @@ Status check_frame_sizes(v1::Settings settings) {
 
 }  // namespace
 
+Status check_suspended_offers(
+    const google::protobuf::RepeatedPtrField<v1::SuspendedOffer>& offers) {
+  constexpr int kMaxCount = 1000;
+  if (offers.size() > kMaxCount) {
+    return absl::InvalidArgumentError(fmt::format(
+        "setting suspended_offers has {} entries; the limit is {}", offers.size(), kMaxCount));
+  }
+  std::set<std::pair<uint64_t, uint32_t>> keys;
+  for (const v1::SuspendedOffer& offer : offers) {
+    if (!offer.has_offer_id())
+      return absl::InvalidArgumentError("an entry of setting suspended_offers lacks offer_id");
+    if (keys.emplace(offer.station_id(), offer.offer_id()).second) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("setting suspended_offers lists station_id {} with offer_id {} twice",
+                    offer.station_id(), offer.offer_id()));
+  }
+  return absl::OkStatus();
+}
+
 StatusOr<std::shared_ptr<UniverseRules>> make_universe_rules(const v1::Settings& settings) {
   SUBSPACE_RETURN_IF_ERROR(check_ranges(settings));
   SUBSPACE_RETURN_IF_ERROR(check_good_allowances(settings));
+  SUBSPACE_RETURN_IF_ERROR(check_suspended_offers(settings.suspended_offers()));
   SUBSPACE_RETURN_IF_ERROR(check_frame_sizes(settings));
   SolarSystem solar_system = SolarSystem::get_built_in();
   if (!settings.bodies_toml().empty()) {

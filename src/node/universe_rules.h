@@ -18,4 +18,7 @@ struct UniverseRules {
 // Fails, naming the setting and its range, if no cluster can run on `settings`.
 StatusOr<std::shared_ptr<UniverseRules>> make_universe_rules(const v1::Settings& settings);
 
+// The part of make_universe_rules() that checks Settings.suspended_offers.
+Status check_suspended_offers(const google::protobuf::RepeatedPtrField<v1::SuspendedOffer>& offers);
+
 }  // namespace subspace

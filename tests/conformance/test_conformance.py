@@ -317,6 +317,33 @@ async def test_replaced_login_closes_the_client(player):
         await player.send(v1.StopWarp())
 
 
+async def test_authority_refuses_a_jump_except_from_a_service(drivers):
+    async def jump(player):
+        state = v1.VesselState()
+        state.CopyFrom(player.vessel.state)
+        state.motion.z_mm += 10**9
+        await player.send(
+            v1.Update(vessel_id=player.ship, stamp=await player.driver.get_stamp(), state=state))
+
+    async def check_refusal(player):
+        await player.start_flight()
+        with pytest.raises(RequestError, match="UNREACHABLE.*max_acceleration_m_s2 30"):
+            await jump(player)
+
+    async def check_exemption(player):
+        await operator.send(v1.CreateAccounts(accounts=[v1.NewAccount(player_id=player.player_id)]))
+        await operator.send(v1.ChangeAccount(player_id=player.player_id, is_service=True))
+        await player.start_flight()
+        await jump(player)
+
+    with run_cluster(has_tls=False) as cluster:
+        async with make_reference_client(cluster, cluster.sign_token("--operator")) as operator:
+            await operator.send(v1.ChangeSettings(settings=v1.Settings(max_acceleration_m_s2=30)))
+            for step in check_refusal, check_exemption:
+                async with Players(drivers, cluster) as players:
+                    await players.run_step(step)
+
+
 async def test_idle_client_keeps_its_login_under_a_lowered_timeout(drivers):
     async def stay_idle(player):
         assert (await player.driver.receive_event("settings_change")).login_timeout_ms == 4000

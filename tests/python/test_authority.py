@@ -59,6 +59,21 @@ def test_empty_list_of_sites_is_not_ignored(admin):
     assert admin.call_operator("change_settings")["settings"]["max_burn_ms"] == 120_000
 
 
+@pytest.mark.parametrize("key", ["launch_sites", "launchSites"])
+def test_empty_list_over_http_empties_the_setting(admin, key):
+    allowances = [{"good_id": 77, "daily_allowance": "5"}]
+    settings = admin.call_operator(
+        "change_settings", settings={"good_allowances": allowances})["settings"]
+    sites = settings["launch_sites"]
+    assert len(sites) == 2
+    settings = admin.call_operator("change_settings", settings={key: [], "good_allowances": []},
+                                   keeps_other_allowances=True)["settings"]
+    assert (settings["launch_sites"], settings["good_allowances"]) == ([], allowances)
+    settings = admin.call_operator(
+        "change_settings", settings={key: sites, "good_allowances": []})["settings"]
+    assert (settings["launch_sites"], settings["good_allowances"]) == (sites, [])
+
+
 def test_operator_searches_over_http(admin):
     vessels = [make_imported_vessel(z_mm=6_400_000_000 + index * 5000, kind=kind,
                                     access={"is_unlisted": True})

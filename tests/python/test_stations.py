@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import json
 import math
 import subprocess
 import sys
@@ -173,6 +174,90 @@ def test_http_api_sets_vendor_offers(plaintext_cluster):
         status, text = admin.send_request(
             "/v1/operator/set_vendor_offers", {"vessel_id": vessel_id, "offers": invalid})
         assert status == 400 and message in text
+
+
+async def test_suspension_reaches_a_buyer_behind_the_stations_newest_version(tmp_path):
+    offers_path = tmp_path / "offers.jsonl"
+    offers_path.write_text(json.dumps({"offer_id": 2, "gives": [{"good_id": FUEL, "quantity": 1}]}))
+    other_offer = v1.Offer(offer_id=3, gives=OFFER.gives)
+    station = make_landed_vessel(kind=v1.VESSEL_KIND_STATION, access=OPEN_ACCESS, port_count=1)
+    with run_cluster(has_tls=False) as cluster:
+        admin = AdminApi(cluster)
+        async with (log_in_players(cluster, 2) as (buyer, leader),
+                    make_client(cluster, admin.token) as operator):
+            shop, other_shop = (await operator.call_operator(v1.CreateVessels(vessels=2 * [
+                v1.ImportedVessel(vessel=station, vendor_offers=[OFFER, other_offer])]))).vessel_ids
+            ore = v1.Goods(good_id=ORE, quantity=30)
+            ship = await buyer.launch(make_landed_vessel(cargo=[ore]))
+            await leader.warp_to(buyer.time + DAY_MS)
+            await leader.dock(await leader.launch(make_landed_vessel()), shop)
+            admin.run_command("vendor", "set", shop, offers_path)
+            await buyer.purchase(ship, shop, OFFER)
+
+            admin.run_command("vendor", "suspend", 1, "--station", shop)
+            with pytest.raises(RequestError, match="offer_id 1 is in suspended_offers") as refusal:
+                await buyer.purchase(ship, shop, OFFER)
+            assert refusal.value.code == v1.PERMISSION_DENIED
+            await buyer.purchase(ship, shop, other_offer)
+            await buyer.purchase(ship, other_shop, OFFER)
+            assert [line.split() for line in admin.run_command(
+                "vendor", "show", shop, "--time", 0).splitlines()[1:]] == [
+                    ["1", "1=10", "2=3", "any", "suspended"], ["3", "1=10", "-", "any", "open"]]
+
+            admin.run_command("vendor", "suspend", 1, "--all-stations")
+            admin.run_command("vendor", "suspend", 1, "--station", shop, "--undo")
+            for station_id in shop, other_shop:
+                assert await get_refusal(
+                    buyer.purchase(ship, station_id, OFFER)) == v1.PERMISSION_DENIED
+            admin.run_command("vendor", "suspend", 1, "--all-stations", "--undo")
+            await buyer.purchase(ship, shop, OFFER)
+            cargo = (await get_attributes(buyer, ship)).cargo
+            assert [goods.quantity for goods in cargo] == [40, 21]
+
+
+def test_vendor_commands_refuse_invalid_input(plaintext_cluster, tmp_path):
+    admin, path = AdminApi(plaintext_cluster), tmp_path / "offers.jsonl"
+    station, ship = admin.call_operator("create_vessels", vessels=[
+        make_imported_vessel(kind="VESSEL_KIND_STATION"), make_imported_vessel()])["vessel_ids"]
+    line = '{"offer_id": 4, "gives": [{"good_id": 1, "quantity": 1}]}\n'
+    path.write_text(line)
+    admin.run_command("vendor", "set", station, path)
+    for text, message in (("", "the file has no offers"), (2 * line, "offer_id 4 is listed twice"),
+                          (line + '{"price": 1}', "offers.jsonl:2: ")):
+        path.write_text(text)
+        assert message in admin.run_command("vendor", "set", station, path, exit_code=1)
+    for options, message in (([], "exactly one of"), (["--station", ship], "is not a station"),
+                             (["--station", int(ship) + 10**6], "is not a station"),
+                             (["--station", station, "--undo"], "has no entry with station_id")):
+        assert message in admin.run_command("vendor", "suspend", 4, *options, exit_code=1)
+    for entries, message in (([{"station_id": station}], "lacks offer_id"),
+                             ([{"offer_id": each} for each in range(1001)], "the limit is 1000")):
+        status, text = admin.send_request(
+            "/v1/operator/change_settings", {"add_suspended_offers": entries})
+        assert status == 400 and message in text
+    assert admin.run_command("vendor", "show", station).splitlines()[1].split() == [
+        "4", "1=1", "-", "any", "open"]
+    admin.run_command("vendor", "clear", station)
+    assert len(admin.run_command("vendor", "show", station).splitlines()) == 1
+
+
+async def test_moderator_renames_a_module(plaintext_cluster):
+    admin = AdminApi(plaintext_cluster)
+    moderator = make_client(plaintext_cluster, plaintext_cluster.sign_token("--moderator"))
+    async with log_in_players(plaintext_cluster, 1) as (owner,), moderator:
+        hub, *modules = [await owner.launch(make_landed_vessel(name=name, port_count=2))
+                         for name in ("Hub", "Rude", "Ruder")]
+        for module in modules:
+            await owner.dock(module, hub)
+            await owner.merge(module, hub)
+        assert f"{modules[1]} " in admin.run_command("vessel", "show", hub).splitlines()[-1]
+        await moderator.send(v1.RenameVessel(vessel_id=hub, module_id=modules[0], name="Lab"))
+        admin.run_command("vessel", "rename", hub, "Tank", "--module", modules[1])
+        assert f"no module has module_id {hub}" in admin.run_command(
+            "vessel", "rename", hub, "Other", "--module", hub, exit_code=1)
+        attributes = await get_attributes(owner, hub)
+        assert [each.name for each in (attributes, *attributes.modules)] == ["Hub", "Lab", "Tank"]
+        assert (await get_attributes(owner, await owner.split(hub, modules[0]))).name == "Lab"
 
 
 async def sum_purchased_goods(operator, station_id):

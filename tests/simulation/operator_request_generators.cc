@@ -80,6 +80,17 @@ v1::Request generate_rename_vessel(const RequestSource& source) {
   return make_request(request);
 }
 
+v1::Request generate_rename_module(const RequestSource& source) {
+  const World::Vessel& station = source.world.choose_vessel(
+      [](const World::Vessel& vessel) { return !vessel.attributes.modules().empty(); });
+  const auto& modules = station.attributes.modules();
+  v1::RenameVessel request;
+  request.set_vessel_id(station.id.value);
+  request.set_module_id(modules.empty() ? 1 : source.random.choose_element(modules).module_id());
+  request.set_name(source.world.generate_name());
+  return make_request(request);
+}
+
 v1::Request generate_remove_vessel(const RequestSource& source) {
   return make_request(make_vessel_request<v1::RemoveVessel>(source));
 }
@@ -121,6 +132,23 @@ v1::Request generate_set_vendor_offers(const RequestSource& source) {
   v1::SetVendorOffers request;
   request.set_vessel_id(station.id.value);
   source.world.add_vendor_offers(*request.mutable_offers());
+  return make_request(request);
+}
+
+// Most requests end a suspension, so that most purchases succeed.
+v1::Request generate_offer_suspension(const RequestSource& source) {
+  SeededRandom& random = source.random;
+  v1::ChangeSettings request;
+  if (random.generate_bool(0.4)) {
+    request.add_reset_names("suspended_offers");
+    return make_request(request);
+  }
+  const World::Vessel& station = source.world.choose_vessel(
+      [](const World::Vessel& vessel) { return !vessel.attributes.vendor_offers().empty(); });
+  v1::SuspendedOffer& entry = random.generate_bool(0.6) ? *request.add_add_suspended_offers()
+                                                        : *request.add_remove_suspended_offers();
+  entry.set_station_id(random.generate_bool(0.5) ? station.id.value : 0);
+  entry.set_offer_id(generate_between(random, 1, 2));
   return make_request(request);
 }
 
@@ -249,12 +277,14 @@ void add_operator_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 4, generate_cargo_change<v1::GrantGoods>);
   mix.add_varied(random, 2, generate_cargo_change<v1::TakeGoods>);
   mix.add_varied(random, 2, generate_rename_vessel);
+  mix.add_varied(random, 2, generate_rename_module);
   mix.add_varied(random, 2, generate_remove_vessel);
   mix.add_varied(random, 5, generate_undock_vessel);
   mix.add_varied(random, 1, generate_get_vessel_at_time);
   mix.add_varied(random, 3, generate_announce);
   mix.add_varied(random, 3, generate_set_lead_limit);
   mix.add_varied(random, 4, generate_set_vendor_offers);
+  mix.add_varied(random, 3, generate_offer_suspension);
   mix.add_varied(random, 4, generate_list_versions);
   mix.add_varied(random, 2, generate_list_vessels);
   mix.add_varied(random, 2, generate_relaunch);

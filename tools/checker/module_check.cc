@@ -135,9 +135,29 @@ bool are_lists_equal(const google::protobuf::RepeatedPtrField<Message>& first,
   return std::ranges::equal(first, second, are_equal<Message>);
 }
 
+// An operator's rename changes one name: the vessel's, or that of the requested module.
+void apply_module_rename(const Version& event, v1::VesselAttributes& before) {
+  const v1::VesselAttributes& after = event.message->attributes();
+  if (before.name() != after.name()) return;
+  for (int index = 0; index < std::min(before.modules_size(), after.modules_size()); ++index) {
+    v1::Module& module = *before.mutable_modules(index);
+    if (module.name() == after.modules(index).name()) continue;
+    if (event.write == nullptr || !event.write->is_acknowledged() ||
+        module.module_id() == static_cast<const SentRequest*>(event.write)
+                                  ->content.operator_request()
+                                  .rename_vessel()
+                                  .module_id()) {
+      module.set_name(after.modules(index).name());
+    }
+    return;
+  }
+}
+
 bool has_expected_modules(const Version& event, v1::VesselAttributes before) {
   const v1::VesselAttributes& after = event.message->attributes();
   if (event.kind == v1::WRITE_KIND_MERGE || event.kind == v1::WRITE_KIND_SPLIT) return true;
+  if (event.kind == v1::WRITE_KIND_RENAME && event.message->actor_id() == 0)
+    apply_module_rename(event, before);
   for (v1::Module& module : *before.mutable_modules()) {
     if (module.owner_id() == before.owner_id()) {
       module.set_owner_id(after.owner_id());

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "checker/checks.h"
+#include "checker/operator_flags.h"
 #include "checker/visibility.h"
 
 namespace subspace::checker {
@@ -39,6 +40,8 @@ void check_purchase(const Run& run, const Version& purchase, Findings& findings)
   check_freshness(run, *version,
                   {"purchase", sent.player_id, purchase.stamp, sent.acknowledged_at, sent.sent_at},
                   findings);
+  if (!can_suspension_be(run, sent.content.purchase(), false, sent.sent_at, sent.acknowledged_at))
+    findings.report(kWriteRules, "{} purchased a suspended offer", describe(sent));
   if (version->message == nullptr) return;
   findings.add_count("purchases");
   if (station->versions.back().stamp > purchase.stamp)

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <functional>
 
+#include "checker/authority_check.h"
 #include "checker/checks.h"
 #include "checker/clock_check.h"
+#include "checker/operator_flags.h"
 
 namespace subspace::checker {
 namespace {
@@ -16,6 +18,12 @@ bool lacks_goods(const v1::VesselAttributes& attributes, const GoodsList& lot, u
     const auto held = std::ranges::find(attributes.cargo(), goods.good_id(), &v1::Goods::good_id);
     return held == attributes.cargo().end() ||
            held->quantity() / std::max(lot_count, 1U) < goods.quantity();
+  });
+}
+
+bool has_foreign_module(const v1::VesselAttributes& attributes) {
+  return std::ranges::any_of(attributes.modules(), [&](const v1::Module& module) {
+    return module.owner_id() != attributes.owner_id();
   });
 }
 
@@ -44,7 +52,15 @@ class RefusalReasons {
         return can_be_warping();
       case v1::PILOTED:
         return can_have_other_pilot();
+      case v1::UNREACHABLE:
+      case v1::CRASHED:
+        return can_violate_authority(run_, request_, code, read_);
       case v1::PERMISSION_DENIED:
+        if (content_.has_purchase() && can_suspension_be(run_, content_.purchase(), true,
+                                                         request_.sent_at, read_.received_at)) {
+          return true;
+        }
+        [[fallthrough]];
       case v1::TOO_FAR_AHEAD:
         return get_named_vessels(request_).empty() || can_lack_ownership();
       case v1::DOCKED:
@@ -52,7 +68,7 @@ class RefusalReasons {
           return can_have(content_.find_approaches().vessel_id(), &v1::VesselAttributes::host_id);
         return can_any_vessel_have([&](const v1::VesselAttributes& attributes) {
           return attributes.host_id() != 0 || !attributes.occupied_ports().empty() ||
-                 (content_.has_remove() && !attributes.modules().empty());
+                 (content_.has_remove() && has_foreign_module(attributes));
         });
       case v1::NOT_DOCKED:
         if (content_.has_merge()) {
@@ -180,12 +196,10 @@ class RefusalReasons {
     return precedes_login || *stamp > request_.time_when_sent ||
            *stamp < read_.time - run_.settings.max_stamp_age_ms() ||
            can_be_moved_by_operator(run_, request_.player_id, read_.received_at) ||
-           std::ranges::any_of(
-               player_.clock_requests,
-               [&](const SentRequest* sent) {
-                 return sent->content.has_sync() && can_precede(*sent) &&
-                        (sent->is_unknown() || sent->reply.clock().time() > *stamp);
-               });
+           std::ranges::any_of(player_.clock_requests, [&](const SentRequest* sent) {
+             return sent->content.has_sync() && can_precede(*sent) &&
+                    (sent->is_unknown() || sent->reply.clock().time() > *stamp);
+           });
   }
 
   bool can_target_be_in_past() const {

@@ -130,6 +130,7 @@ struct Connection {
   uint64_t player_id = 0;
   uint64_t client_id = 0;
   bool is_read_back = false;
+  bool is_service = false;
   bool accepts_degraded_views = false;
   MonotonicTime login_sent_at;
   MonotonicTime welcomed_at = kNever;
@@ -220,6 +221,9 @@ struct Run {
   // Operator requests that advance accounts, and that set events.
   std::vector<const SentRequest*> advances;
   std::vector<const SentRequest*> events;
+  // ChangeSettings, and the requests that grant or end the service role.
+  std::vector<const SentRequest*> settings_changes;
+  std::vector<const SentRequest*> role_changes;
   // Pairs of a player id and a group id that an operator has asked to add, and to remove.
   HashSet<std::pair<uint64_t, uint64_t>> group_memberships;
   HashSet<std::pair<uint64_t, uint64_t>> group_removals;

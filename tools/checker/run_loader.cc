@@ -48,6 +48,8 @@ void merge_run(Run& part, Run& run) {
   run.group_removals.merge(part.group_removals);
   move_elements(part.advances, run.advances);
   move_elements(part.events, run.events);
+  move_elements(part.settings_changes, run.settings_changes);
+  move_elements(part.role_changes, run.role_changes);
   if (part.origin_real_time < run.origin_real_time) {
     run.origin_real_time = part.origin_real_time;
     run.origin_cluster_time = part.origin_cluster_time;

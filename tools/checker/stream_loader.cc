@@ -90,7 +90,8 @@ class StreamLoader final : public StreamVisitor {
     connection.outcomes = &storage_.outcomes[{connection.player_id, connection.client_id}];
     connection.first_time = frame.universe_time;
     if (connection.player_id == 0) return;
-    if (frame.welcome->is_service()) run_.service_player_ids.insert(connection.player_id);
+    connection.is_service = frame.welcome->is_service();
+    if (connection.is_service) run_.service_player_ids.insert(connection.player_id);
     run_.players[connection.player_id].connections.push_back(&connection);
     if (frame.clock && connection.login_sent_at < run_.origin_real_time) {
       run_.origin_real_time = connection.login_sent_at;
@@ -181,6 +182,9 @@ class StreamLoader final : public StreamVisitor {
       get_channel(operation.redact_chat().channel())
           .redaction_requests.insert(operation.redact_chat().sequence());
     }
+    if (operation.has_change_settings()) run_.settings_changes.push_back(&sent);
+    if (operation.change_account().has_is_service() || operation.has_erase_account())
+      run_.role_changes.push_back(&sent);
     if (operation.change_account().is_service())
       run_.service_player_ids.insert(operation.change_account().player_id());
     if (operation.has_erase_account()) {

@@ -53,6 +53,13 @@ auto to_comparable(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) 
   return summaries;
 }
 
+bool has_requested_name(const v1::VesselAttributes& attributes, const v1::RenameVessel& request) {
+  if (request.module_id() == 0) return attributes.name() == request.name();
+  return std::ranges::any_of(attributes.modules(), [&](const v1::Module& module) {
+    return module.module_id() == request.module_id() && module.name() == request.name();
+  });
+}
+
 // Whether `sent` asks for the retained event `version` of a vessel that already existed.
 bool matches_request(const Version& version, const SentRequest& sent) {
   const v1::Request& request = sent.content;
@@ -77,7 +84,7 @@ bool matches_request(const Version& version, const SentRequest& sent) {
       return attributes.name() == request.rename().name();
     case v1::Request::kOperatorRequest:
       return version.kind != v1::WRITE_KIND_RENAME ||
-             attributes.name() == request.operator_request().rename_vessel().name();
+             has_requested_name(attributes, request.operator_request().rename_vessel());
     case v1::Request::kSetAccess:
       return to_comparable(attributes.access()) == to_comparable(request.set_access().access());
     case v1::Request::kSetOffers:

@@ -1,5 +1,7 @@
 #include "shard/operator/vessel_operations.h"
 
+#include <algorithm>
+
 #include "model/validation.h"
 #include "shard/vessels/goods.h"
 
@@ -19,6 +21,17 @@ void anchor_lead_limit(EventDraft& draft, const Rules& rules) {
   if (attributes.has_owner_subspace_id() || !has_explicit_limit) return;
   attributes.set_owner_subspace_id(
       get_subspace_at(draft.version.stamp, draft.version.cluster_time).value);
+}
+
+Refusal rename_module(const v1::RenameVessel& request, v1::VesselAttributes& attributes) {
+  auto& modules = *attributes.mutable_modules();
+  const auto module = std::ranges::find(modules, request.module_id(), &v1::Module::module_id);
+  if (module == modules.end()) {
+    return refuse_vessel(VesselId(request.vessel_id()), v1::NOT_FOUND, "no module has module_id {}",
+                         request.module_id());
+  }
+  module->set_name(request.name());
+  return std::nullopt;
 }
 
 Slot get_first_slot(ShardId shard, uint32_t shard_count) {
@@ -93,6 +106,8 @@ Refusal VesselOperations::decide_change(const v1::OperatorRequest& request,
           vessel.id, remove_goods(*attributes.mutable_cargo(), request.take_goods().goods(), 1));
     case v1::OperatorRequest::kRenameVessel:
       draft = begin_event(vessel, v1::WRITE_KIND_RENAME);
+      if (context_.rules.supports_modules && request.rename_vessel().module_id() != 0)
+        return rename_module(request.rename_vessel(), attributes);
       attributes.set_name(request.rename_vessel().name());
       return std::nullopt;
     case v1::OperatorRequest::kSetVendorOffers:

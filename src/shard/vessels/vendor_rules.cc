@@ -1,5 +1,6 @@
 #include "shard/vessels/vendor_rules.h"
 
+#include "model/validation.h"
 #include "shard/vessels/goods.h"
 #include "shard/vessels/hidden_cargo.h"
 #include "shard/vessels/position_rules.h"
@@ -20,6 +21,10 @@ Refusal check_vendor_offer(const WriteContext& write, const v1::Purchase& reques
     return refuse_vessel(station_id, v1::NOT_FOUND,
                          "no vendor offer has offer_id {} and these goods at time {}",
                          request.offer().offer_id(), write.stamp);
+  }
+  if (is_offer_suspended(write.settings, station_id, offer->offer_id())) {
+    return refuse_vessel(station_id, v1::PERMISSION_DENIED, "offer_id {} is in suspended_offers",
+                         offer->offer_id());
   }
   if (offer->player_id() == 0 || offer->player_id() == write.actor.player.value)
     return std::nullopt;

@@ -46,5 +46,87 @@ TEST_P(CheckerTest, SearchLacksNoCloserVessel) {
   expect_violations({"complete-view"}, {get_launch(), twin, neighbour});
 }
 
+// A landed vessel may move 125.05 m in the second after its launch.
+class AuthorityTest : public CheckerTest {
+ protected:
+  AuthorityTest() { apply_settings("max_acceleration_m_s2: 30"); }
+
+  void apply_settings(const std::string& text) {
+    settings = text;
+    log_in(1, 2000);
+    log_in(kOperator, 0);
+  }
+
+  void set_service_role(bool is_service) {
+    call(kOperator,
+         fmt::format("operator_request {{ change_account {{ player_id: 1 is_service: {} }} }}",
+                     is_service),
+         "operator_result {}");
+  }
+
+  void check_refusal(const std::string& request, const std::string& code = "UNREACHABLE") {
+    call(1, request, "error { code: " + code + " }");
+    expect_violations({"true-refusal"}, {get_launch()});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Histories, AuthorityTest, testing::Bool());
+
+TEST_P(AuthorityTest, ExemptionEndsWithTheRole) {
+  set_service_role(true);
+  if (is_faulty()) set_service_role(false);
+  expect_violations({"write-rules"}, {get_launch(), update_vessel(2, 2000, 127)});
+}
+
+TEST_P(AuthorityTest, ExemptionDoesNotPrecedeTheRole) {
+  if (!is_faulty()) set_service_role(true);
+  const TestVersion jump = update_vessel(2, 2000, 127);
+  set_service_role(true);
+  expect_violations({"write-rules"}, {get_launch(), jump});
+}
+
+TEST_P(AuthorityTest, ReachableStateIsNotRefused) {
+  check_refusal(make_update(7, 2000, is_faulty() ? 123 : 127));
+}
+
+TEST_P(AuthorityTest, ReachableLegIsNotRefused) {
+  check_refusal(
+      make_update(7, 2000, 0,
+                  fmt::format("flight_plan {{ legs {{ start_time: 3000 motion {{ body_id: "
+                              "4 is_landed: true x_mm: {} z_mm: 6371000000 }} }} }}",
+                              is_faulty() ? 123'000 : 127'000)));
+}
+
+TEST_P(AuthorityTest, PartMayStartAtTheDockingDistance) {
+  check_refusal(fmt::format("separate {{ vessel_id: 7 stamp: 2000 {} part {{ {} }} }}",
+                            make_state(0), make_state(is_faulty() ? 323 : 327)));
+}
+
+TEST_P(AuthorityTest, ServiceIsNotRefused) {
+  set_service_role(is_faulty());
+  check_refusal(make_update(7, 2000, 127));
+}
+
+TEST_P(AuthorityTest, RuleThatIsOffRefusesNothing) {
+  if (is_faulty()) apply_settings("");
+  check_refusal(make_update(7, 2000, 127));
+}
+
+TEST_P(AuthorityTest, LaunchAtASiteIsNotRefused) {
+  apply_settings("launch_sites { body_id: 4 latitude_deg: 90 radius_m: 100 }");
+  check_refusal("launch { stamp: 2000 vessel {" + make_state(is_faulty() ? 98 : 102) + "}}");
+}
+
+TEST_P(AuthorityTest, OnlyAWreckIsCrashed) {
+  apply_settings("are_crashes_final: true");
+  // The state is 1 km above the pole, and falls for 14 s.
+  check_refusal(
+      fmt::format("update {{ vessel_id: 7 stamp: 2000 state {{ motion {{ body_id: 4 z_mm: "
+                  "6372000000 }} }} flight_plan {{ legs {{ start_time: {} motion {{ body_id: 4 "
+                  "is_landed: true z_mm: 6371000000 }} }} }} }}",
+                  is_faulty() ? 12'000 : 22'000),
+      "CRASHED");
+}
+
 }  // namespace
 }  // namespace subspace::checker

@@ -72,6 +72,30 @@ TEST_P(MergeTest, PartHasThePrivacyOfItsParent) {
   expect_violations({"write-rules"}, versions_);
 }
 
+TEST_P(MergeTest, OnlyAnotherPlayersModulePreventsARemoval) {
+  add_host_half("module_id: 7 owner_id: 1");
+  TestVersion station = launch_vessel(9, 0);
+  station.attributes =
+      fmt::format("modules {{ module_id: 5 first_port: 1 owner_id: {} }}", is_faulty() ? 1 : 2);
+  versions_.push_back(station);
+  call(1, "remove { vessel_id: 9 }", "error { code: DOCKED }");
+  expect_violations({"true-refusal"}, versions_);
+}
+
+TEST_P(MergeTest, OperatorRenamesOnlyTheRequestedName) {
+  add_host_half("module_id: 7 owner_id: 1");
+  TestVersion renamed = versions_.back();
+  renamed.sequence = 4;
+  renamed.event = "write_kind: WRITE_KIND_RENAME state_age_ms: 1000";
+  renamed.attributes = "modules { first_port: 1 port_count: 1 module_id: 7 owner_id: 1 name: 'a' }";
+  if (is_faulty()) renamed.attributes += " name: 'a'";
+  log_in(kOperator, 0);
+  call(kOperator, "operator_request { rename_vessel { vessel_id: 8 module_id: 7 name: 'a' } }",
+       "operator_result {" + renamed.to_text() + "}");
+  versions_.push_back(renamed);
+  expect_violations({"write-rules"}, versions_);
+}
+
 // Vessel 8 is a vendor.
 class PurchaseTest : public CheckerTest {
  protected:
@@ -85,6 +109,16 @@ class PurchaseTest : public CheckerTest {
         1,
         fmt::format("purchase {{ vessel_id: 7 station_id: 8 lot_count: 1 offer {{ {} }} }}", terms),
         reply);
+  }
+
+  // `verb` is "add" or "remove".
+  void change_suspension(const char* verb, uint64_t station_id) {
+    log_in(kOperator, 0);
+    call(kOperator,
+         fmt::format("operator_request {{ change_settings {{ {}_suspended_offers {{ station_id: {} "
+                     "offer_id: 1 }} }} }}",
+                     verb, station_id),
+         "operator_result {}");
   }
 
   void add_purchase(int quantity, const std::string& terms = kTerms) {
@@ -128,6 +162,29 @@ TEST_P(PurchaseTest, ReadReflectsAnAcknowledgedWriteToTheStation) {
   if (!is_faulty()) call(1, make_update(8, 1500, 5), "write { sequence: 2 }");
   versions_.push_back(update);
   expect_violations({"complete-view"}, versions_);
+}
+
+TEST_P(PurchaseTest, SuspendedOfferSellsNothing) {
+  launch_vendor(0);
+  change_suspension("add", is_faulty() ? 8 : 9);
+  add_purchase(12);
+  expect_violations({"write-rules"}, versions_);
+}
+
+TEST_P(PurchaseTest, SuspensionAtAllStationsLastsUntilItsRemoval) {
+  launch_vendor(0);
+  change_suspension("add", 0);
+  if (!is_faulty()) change_suspension("remove", 0);
+  add_purchase(12);
+  expect_violations({"write-rules"}, versions_);
+}
+
+TEST_P(PurchaseTest, EndedSuspensionRefusesNothing) {
+  launch_vendor(0);
+  change_suspension("add", 8);
+  if (is_faulty()) change_suspension("remove", 8);
+  send_purchase(kTerms, "error { code: PERMISSION_DENIED vessel_id: 8 }");
+  expect_violations({"true-refusal"}, versions_);
 }
 
 TEST_P(PurchaseTest, OnlyAMissingOfferIsNotFound) {
