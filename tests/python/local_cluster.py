@@ -30,8 +30,8 @@ class LocalCluster:
         command = [PROGRAM, "token", "--cluster", self.directory, identity_flag]
         return subprocess.check_output(command, text=True).strip()
 
-    def sign_player_token(self, player_id=None):
-        return self.sign_token(f"--player={player_id or next(_player_ids)}")
+    def sign_player_token(self, player_id=None, *flags):
+        return self.sign_token(f"--player={player_id or next(_player_ids)}", *flags)
 
 
 @contextlib.contextmanager

@@ -21,8 +21,9 @@ EXAMPLE = REPOSITORY / "examples/python/moon_flight.py"
 aim_at_moon = runpy.run_path(str(EXAMPLE))["aim_at_moon"]
 
 
-def make_client(cluster):
-    return Client(cluster.manifest["nodes"][0]["client_address"], cluster.sign_player_token())
+def make_client(cluster, *token_flags):
+    return Client(cluster.manifest["nodes"][0]["client_address"],
+                  cluster.sign_player_token(None, *token_flags))
 
 
 async def list_vessel_ids(client, body_id):
@@ -79,7 +80,7 @@ def test_example(plaintext_cluster):
 
 async def test_second_player_finds_an_offline_owners_probe_in_lunar_orbit(plaintext_cluster):
     async with make_client(plaintext_cluster) as owner:
-        stamp = owner.clock.get_stamp()
+        stamp, owner_id = owner.clock.get_stamp(), owner.player_id
         state = aim_at_moon(SYSTEM, stamp).to_state()
         probe = await owner.launch(v1.NewVessel(state=state), stamp)
         arrival = (await owner.get_vessel(probe)).version.attributes.flight_plan.legs[0]
@@ -89,7 +90,8 @@ async def test_second_player_finds_an_offline_owners_probe_in_lunar_orbit(plaint
             await owner.update(probe, state, stamp, v1.FlightPlan(legs=reversed(plan.legs)))
         assert (await owner.update(probe, state, stamp, plan)).sequence == 2
 
-    async with make_client(plaintext_cluster) as finder:
+    # Otherwise a new account may start at the time to which an earlier test has warped.
+    async with make_client(plaintext_cluster, f"--start-beside={owner_id}") as finder:
         await finder.track([probe])
         await finder.warp_to(arrival.start_time - 60_000)
         assert probe in await list_vessel_ids(finder, EARTH)
