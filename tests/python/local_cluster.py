@@ -26,8 +26,8 @@ class LocalCluster:
         self.directory = directory
         self.manifest = json.loads((directory / "cluster.json").read_text())
 
-    def sign_token(self, identity_flag):
-        command = [PROGRAM, "token", "--cluster", self.directory, identity_flag]
+    def sign_token(self, *identity_flags):
+        command = [PROGRAM, "token", "--cluster", self.directory, *identity_flags]
         return subprocess.check_output(command, text=True).strip()
 
     def sign_player_token(self, player_id=None, *flags):
