@@ -71,6 +71,27 @@ class ShardOutageTest : public SimulatedClusterTest, public testing::WithParamIn
   VesselId ship_;
 };
 
+TEST_P(ShardOutageTest, StoppedPlayersGetRetryTimesFromTheStart) {
+  std::vector<Client*> clients;
+  for (int count = 0; count < 600; ++count) {
+    ClientOptions options = make_client_options({PlayerId(choose_player_id(/*is_stopped=*/true))});
+    options.addresses = {get_cluster().get_record(get_stopped_node(2)).client_address()};
+    options.follows_redirects = options.uses_advertised_addresses = false;
+    clients.push_back(&create_client(std::move(options)).get_client());
+  }
+  run_for(5s);
+  ASSERT_TRUE(std::ranges::all_of(clients, &Client::is_connected));
+  for (const int index : {0, 1}) get_cluster().kill_node(get_stopped_node(index));
+  run_for(2s);
+  const auto has_retry_time = [](const Client* client) {
+    return client->get_last_error().retry_after_ms() != 0;
+  };
+  EXPECT_GT(std::ranges::count_if(clients, has_retry_time), 400);
+  end_outage();
+  run_for(10s);
+  EXPECT_TRUE(std::ranges::all_of(clients, &Client::is_connected));
+}
+
 TEST_P(ShardOutageTest, DockBetweenHealthyShardsIsShownDespiteAStalledIntent) {
   const VesselId stalled_ship = pilot_->launch(make_landed_vessel()).value();
   BlockingClient& other_pilot = create_player(choose_player_id(/*is_stopped=*/false));
