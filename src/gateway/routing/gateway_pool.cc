@@ -17,6 +17,8 @@ constexpr double kPlayerCountSlack = 24;
 // With fewer, the loss of a machine would double the load of the other members, or leave none.
 constexpr size_t kMinMachineCount = 3;
 constexpr double kEmptyLoopArrivalWeight = 3;
+// A loop fills in 15 s at the soonest, so that a small population does not move all at once.
+constexpr double kPlayersPerArrivalWeight = 1250;
 
 // A member wins keys in proportion to its loops.
 double compute_score(uint64_t key, const GatewayPool::Member& member) {
@@ -111,9 +113,11 @@ std::optional<NodeId> GatewayPool::assign_standby(uint64_t key, NodeId current) 
 double GatewayPool::get_arrival_weight(NodeId node) const {
   const Member* member = find_member(node);
   if (member == nullptr || player_count_ == 0) return 1;
-  const double fill_ratio = static_cast<double>(member->player_count * ready_loop_count_) /
-                            static_cast<double>(player_count_ * member->loop_count);
-  return member->loop_count * std::lerp(kEmptyLoopArrivalWeight, 1.0, std::min(fill_ratio, 1.0));
+  const double mean = static_cast<double>(player_count_) / static_cast<double>(ready_loop_count_);
+  const double fill_ratio = std::min(member->player_count / (mean * member->loop_count), 1.0);
+  const double loop_weight = std::min(std::lerp(kEmptyLoopArrivalWeight, 1.0, fill_ratio),
+                                      mean / kPlayersPerArrivalWeight);
+  return std::max(member->loop_count * loop_weight, 1.0);
 }
 
 std::optional<NodeId> GatewayPool::find_node(const Affinity& affinity) const {

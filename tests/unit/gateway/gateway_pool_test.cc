@@ -114,14 +114,17 @@ TEST_F(Pool, PlayersOfALostMachineFillTheEmptierMachineFirst) {
 }
 
 TEST_F(Pool, EmptyLoopsGetPlayersFaster) {
-  create_pool(3, 3, 3000);
+  create_pool(3, 3, 15'000);
   const NodeId node(kFirstGateway);
   EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 1);
   loads_.mutable_gateways(0)->set_loop_count(5);
   set_load(node, 0, 0);
   EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 15);
-  set_load(node, 20'000, 0);
+  set_load(node, 80'000, 0);
   EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 5);
+  set_load(node, 0, 0);
+  for (const uint32_t index : {1, 2}) set_load(NodeId(kFirstGateway + index), 1750, 0);
+  EXPECT_DOUBLE_EQ(pool_.get_arrival_weight(node), 2);
 }
 
 TEST_F(Pool, MovesCrowdsOnlyAwayFromPressure) {
