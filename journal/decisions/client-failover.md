@@ -83,3 +83,19 @@ update and its acknowledgement take 0.57, 0.77 and 0.79 µs with 1,000 clients, 
 Comparing 5,000 random states with the server's code found one bug, in Python: for a vessel released at rest
 with all coordinates negative, position times velocity is negative zero, `atan2` gave -π for π, and the
 impact came a whole period late.
+
+## A silent zone
+
+Writes waited 4.8 s and views 7.4 s at full size, and new logins took over 2 s.
+
+| option | outcome |
+|---|---|
+| A shorter silence timeout | Not built. Pilots leave after 0.8 s, before the elections end, and the survivors are then saturated until 4.5 s. Earlier detection would add no capacity, and risks false alarms on lossy links. |
+| **Spread the idle clients' logins after a timeout too** | Chosen: over 2.2 s instead of 0.6 s. |
+| Remember failed addresses | A new process has nothing to remember. |
+| Give up a first login sooner | A client with a round trip of 200 ms would never connect. |
+| Race whole logins | Two would replace each other. |
+| **Race the handshakes, and send the `Login` on the first** | Chosen. A reconnection also keeps its position in a queue. Moves and redirects do not race, because their address matters. |
+| TLS resumption | Not built. It needs ticket keys that all nodes share. |
+
+Together, [two runs](../measurements/faults-at-full-size.md#checked-runs) had write gaps of 1.98 and 2.09 s and view gaps of 4.8 and 4.1 s. The `login` p99 during the silence was 1.0 and 1.4 s, which only racing affects.

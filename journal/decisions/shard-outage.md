@@ -30,13 +30,13 @@ The checker ignored incomplete landings. It now requires each of their versions 
 every delivery for half writes, whatever the status. It cannot tell which vessels an incomplete landing should have had, because clients do not
 see which intents have stalled; `ShardOutageTest` checks that.
 
-The simulator's fault `stop_shard` pauses two replicas of one shard for 4 to 12 s.
+The simulator's fault `stop_shard` pauses a majority of one shard's replicas for 4 to 12 s, in clusters of any size.
 
 ## Measurements
 
 `shard_outage` with 1,200 players, checked, on a busy 32-core machine: no violation, and 737 incomplete landings. The players of the healthy cell had
 a p99 of 17 ms for `update_ack` and 88 ms for `update_delivery` in the worst window. The report counts a landing or login only once its view is complete, and
-commands and chat for the stopped cell as infinite, so those waits read as missed. It has not run at full size.
+commands and chat for the stopped cell as infinite, so those waits read as missed.
 
 ## The stopped players' retries
 
@@ -49,3 +49,7 @@ hands out retry times at 250 a second, as it does under overload, but whatever t
 | Paced | 1.55 | 29 ms, 1,311 ms | 3.8 s |
 
 The host's load average passed 100 at the end of the second run, so its 1,311 ms are unexplained rather than a result.
+
+At full size those first 2 s were [20,000 handshakes a second](../measurements/faults-at-full-size.md#a-traced-run). A gateway that sees other shards commit now paces the stopped players
+at once, from their disconnection on. The price: if a partition has put that shard's quorum on the other side, its players find that side only at the same pace.
+Keeping them connected would also spare their return, which took [up to 38 s](../measurements/faults-at-full-size.md#checked-runs); it was not built.

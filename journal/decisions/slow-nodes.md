@@ -70,3 +70,29 @@ Only the doubled recovery time limits that.
 
 The price of the first two: a CPU that is slow but always available is
 not detected, nor is a slow link on an overloaded node.
+
+## Where the players go
+
+[The trace](../measurements/faults-at-full-size.md#a-traced-run) showed that the targets set the pace, and that the previous fault had left them uneven. One machine of 7 CPUs takes 4,300 logins a second.
+
+| question | rejected | chosen |
+|---|---|---|
+| The target | The standby by hash alone: beside an empty machine, the full one gets 45,000 players. A bound of 1.04 times the mean: the empty one does all handshakes, for 7 s. | Exits and standbys skip members beyond 1.15 times the mean. |
+| The return | 80 players a second and node: a machine was empty for minutes. | Per loop, 250 falling to 80 as it fills, so its load stays level. |
+| The return of a small population | The same pace. On real machines, 12,000 bots behind one tunnel then lagged by 1.2 s, with gaps of 9 s. That it was the pace is a guess. | A loop fills in 15 s at the soonest. This was not run there again. |
+| A move in a queue | The 750 ms timeout, which 2,123 of 27,000 moves exceeded. | 2.25 s while the old connection serves. |
+
+Moving 20,000 players takes two machines about 4 s, after 2 s for the verdict. So the goal of 3 s needs cheaper logins; OpenSSL's handshake is about half of one.
+
+## A load test ends a CPU verdict
+
+An idle node under a quota has no delays. Reading the cgroup's counters would miss a hypervisor's limit, and a slow start learns of the quota only by delaying players.
+So the node spins on half of its CPUs at idle priority for the last 2 s, and the usual samples judge it. With 4,800 players, and at full size, one verdict then covered the whole quota.
+A node with one CPU runs no test.
+
+## Marginal verdicts
+
+On shared hosts, 13 of 36 data nodes got a verdict within four minutes, for syncs of 10 to 20 ms and round trips of 15 to 20 ms. A delay below twice its bound now needs 15 samples of 20.
+The disk's samples no longer count toward a verdict that moves players. The effect on those hosts was not measured by itself.
+
+**Open:** a disk that is capped at 100 operations a second also reads slowly. On real machines its feeds stayed, and `landing` p99 was 500 ms.

@@ -42,3 +42,47 @@ Machines 2 ms apart, with 2 ms syncs. Before the fault, p99 was 25 ms for `updat
 
 When one zone went silent, **writes waited up to 4.8 s and views 7.4 s**, against targets of 2 and 5 s; 20,542 players had to reconnect. Most waits held again after 5 s.
 For as long as the zone was silent, 8 to 27% of the logins in many seconds took over 2 s, probably because a new client tries a random address, and the stopped process's kernel accepts it.
+
+## A traced run
+
+a9193786 with racing logins, spread idle logins, exits bounded at 1.04 times the mean, a window of 500 and immediate redirects. Unchecked, on the layout above, with 2 ms zones.
+Four faults followed each other. A temporary patch logged each bot's dials and gaps, and the nodes' metrics were read twice a second.
+
+| fault | result | cause, by the timeline |
+|---|---|---|
+| silent zone | Write gap 1.98 s, view gap 4.8 s; slowest logins 1 s | 4,200 pilots dialed at 0.8 s, and the other 14,600 clients timed out between 1 and 2 s. The two machines welcomed 5,400 a second, with gateway and scene loops at 100% from 1 to 4.5 s. The longest write gap was a pilot whose timeout took 1.8 s, perhaps after an upload. |
+| 5% loss | Late until 10 s | The verdict came within 2 s. The machines had 27,000, 28,000 and 5,000 players, since the third had regained only 125 a second. It took nearly all exits, at its limit of 4,300 a second. 2,123 moves timed out in its queue, and were repeated 3 s later. |
+| a quarter of the CPU | Late until 12 s, corrections until 15 s; 12,613 lost connections | The machines had 2,000, 29,000 and 29,000 players. The clients that timed out went to the full machine, which ended with 41,000 and up to 3,700 queued landings. |
+| the same, later | The verdict ended during the quota | The load test had no threads on a node with pinned loops. |
+| 32 s of `shard_outage`, a second cluster | Healthy players' logins waited up to 7.7 s | The stopped players dialed 20,000 times a second for 3 s, before their retries were paced. |
+
+**A wrong guess above:** the 30,525 lost connections need no timeouts on other machines. The earlier faults had probably left that machine with half of all players, as here.
+
+## Checked runs
+
+The commit "Refill a machine in 15 s at the soonest", without profile guidance, on 21 and 11 CPUs. One run each, with the load offered and **no violation**.
+Other changes of the same hour made scenes, frames and bots cheaper, so no change has a gain of its own at full size.
+
+| fault of `slow_machine` | last late second | write gap, view gap | p99 from 10 s on, ms: `update_ack`, `update_delivery`, `landing` | lost connections |
+|---|---|---|---|---|
+| none | | | 17, 88, 96 | |
+| syncs 30 ms late | 5, with 3% of acknowledgements | 0.2 s, 0.1 s | 18, 88, 106 | 0 |
+| syncs 100 ms late | 4, with 1% of landings | 0.3 s, 0.3 s | 24, 88, 188 | 0 |
+| link 100 ms slower | 6; 1% of corrections until 9 | 1.0 s, 1.8 s | 17, 88, 98 | 0 |
+| 5% loss | 10; **again from 19 to 23**, with up to 15% of deliveries | 1.9 s, 4.1 s | 17, **164**, **262** | 3 |
+| a quarter of the CPU | **11** | 5.2 s, 10.0 s | 16, **117**, **6,029** | 10,201 |
+
+The second disturbance under loss is not traced. Each fault had one verdict, which ended 10 to 18 s after it. No return lost a connection. After the slower disk's return,
+`chat` had a p99 of 100 ms and `update_ack` missed its p99.9; the other returns met every wait.
+
+| `three_zones` | `update_ack` p99, ms; the limit is 29 | `login` p99, ms | MB/s between zones |
+|---|---|---|---|
+| before | 26 | 147 | 41 |
+| one zone silent, from 5 s on | 27 | 1,409 | 23 |
+| after its restart | **41**, for about 15 s; `command` **104** | 319 | 95 |
+
+The write gap was **2.09 s** and the view gap 4.1 s, with 18,958 lost connections.
+
+`shard_outage` ran on another 32-core machine, where other programs disturbed the ramp. From 5 s into the outage, the players of the healthy cell had a p99 of 14 ms (solo) and **37 ms** (groups)
+for `update_ack`, 88 for `update_delivery`, 86 for `replay` and 92 for `chat`. The checker examined 28,013 incomplete landings. In the 15 s after the restart their `update_delivery` p99 was **152 ms**.
+The stopped players returned at their retry times, so **the longest write gap after the restart was 38 s**. The report still cannot time a login or landing that rightly stays incomplete.
