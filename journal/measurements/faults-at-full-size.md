@@ -86,3 +86,5 @@ The write gap was **2.09 s** and the view gap 4.1 s, with 18,958 lost connection
 `shard_outage` ran on another 32-core machine, where other programs disturbed the ramp. From 5 s into the outage, the players of the healthy cell had a p99 of 14 ms (solo) and **37 ms** (groups)
 for `update_ack`, 88 for `update_delivery`, 86 for `replay` and 92 for `chat`. The checker examined 28,013 incomplete landings. In the 15 s after the restart their `update_delivery` p99 was **152 ms**.
 The stopped players returned at their retry times, so **the longest write gap after the restart was 38 s**. The report still cannot time a login or landing that rightly stays incomplete.
+
+Simulator seeds 8800001 to 8800400 passed shortly before that commit, and 8900001 to 8900200 with it.
