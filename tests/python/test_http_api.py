@@ -8,7 +8,7 @@ import jsonschema
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from admin_api import DAY_MS, EARTH_ID, AdminApi, make_imported_vessel
+from admin_api import DAY_MS, EARTH_ID, AdminApi, make_imported_vessel, wait_until
 from local_cluster import Endpoint, make_vessel, run_cluster
 from paths import REPOSITORY
 from subspace import RequestError, messages as v1
@@ -122,6 +122,8 @@ async def test_metrics_count_waits_and_refusals(admin):
             await player.update(vessel_id, vessel.state)
         with pytest.raises(RequestError):
             await player.get_vessel(vessel_id + 1000)
+        # A gateway loop publishes its counters every 100 ms.
+        wait_until(lambda: sum_samples(admin.cluster, "subspace_refusals_total", code="NOT_FOUND"))
         assert sum_samples(admin.cluster, "subspace_players") == 1
     assert sum_samples(admin.cluster, "subspace_wait_seconds_count", wait="update_ack") == 7
     assert sum_samples(admin.cluster, "subspace_refusals_total", code="NOT_FOUND") == 1
