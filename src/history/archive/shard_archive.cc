@@ -22,6 +22,8 @@ constexpr size_t kMaxMigratedTombstoneCount = 65536;
 constexpr size_t kMaxFirstTubePageSize = 64;
 // Their updates take about 400 KiB of the cache in the reference workload.
 constexpr size_t kPrefetchedVesselCount = 48;
+// Of each vessel. Earlier updates are prefetched through skip pointers while they are unpacked.
+constexpr size_t kPrefetchedUpdateCount = 128;
 
 std::string encode_summary(const ShardSummary& summary) {
   std::string bytes = begin_record();
@@ -126,16 +128,29 @@ void prefetch_versions(std::span<const VesselChanges> vessels) {
     prefetch_object(vessels[index].versions.get_last().get());
     updates[index] = vessels[index].versions.get_last_packed_update();
   }
-  prefetch_update_lists(updates);
+  prefetch_update_lists(updates, kPrefetchedUpdateCount);
+}
+
+// Those of `pointers` whose updates belong to `changes` and precede what prefetch_versions()
+// covers.
+std::span<const SkipPointer> select_skip_pointers(std::span<const SkipPointer> pointers,
+                                                  const VesselChanges& changes) {
+  const uint64_t last_sequence = changes.versions.get_last()->sequence;
+  if (last_sequence - changes.versions.get_first_sequence() <= kPrefetchedUpdateCount) return {};
+  pointers = std::ranges::equal_range(pointers, changes.vessel, {}, &SkipPointer::vessel);
+  return {pointers.begin(),
+          std::ranges::lower_bound(pointers, last_sequence - kPrefetchedUpdateCount, {},
+                                   &SkipPointer::sequence)};
 }
 
 // `changes` is null for a vessel that only has a rewrite.
 Status archive_vessel(ArchiveContext& context, VesselId vessel, const VesselRewrite& rewrite,
-                      const VesselChanges* changes) {
+                      const VesselChanges* changes,
+                      std::span<const SkipPointer> skip_pointers = {}) {
   VesselArchiver archiver(context, vessel);
   const bool is_new = changes != nullptr && changes->is_new;
   std::span<const Version> versions;
-  if (changes) versions = changes->versions.unpack_versions(context.version_buffer);
+  if (changes) versions = changes->versions.unpack_versions(context.version_buffer, skip_pointers);
   if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record(versions.data()));
   SUBSPACE_RETURN_IF_ERROR(archiver.add_former_visitors(rewrite.former_visitors));
   if (rewrite.is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
@@ -176,13 +191,15 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
     rewrites[host].former_visitors = visitors;
   if (changes.runs_cleanup) SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
   const std::span<const VesselChanges> vessels = changes.vessels->vessels;
+  const std::vector<SkipPointer> skip_pointers = changes.vessels->log->list_skip_pointers();
   for (size_t index = 0; index < vessels.size(); ++index) {
     if (index % kPrefetchedVesselCount == 0) prefetch_versions(vessels.subspan(index));
     const VesselChanges& vessel_changes = vessels[index];
     const VesselId vessel = vessel_changes.vessel;
     const auto entry = rewrites.extract(vessel);
     const VesselRewrite rewrite = entry ? std::move(entry.mapped()) : VesselRewrite();
-    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, rewrite, &vessel_changes));
+    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, rewrite, &vessel_changes,
+                                            select_skip_pointers(skip_pointers, vessel_changes)));
   }
   for (const auto& [vessel, rewrite] : rewrites) {
     SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, rewrite, nullptr));

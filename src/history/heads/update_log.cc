@@ -14,8 +14,8 @@ constexpr size_t kPrefetchDistanceBytes = 256;
 
 }  // namespace
 
-void prefetch_update_lists(std::span<const PackedUpdate*> last_updates) {
-  for (std::span updates = last_updates;;) {
+void prefetch_update_lists(std::span<const PackedUpdate*> last_updates, size_t max_update_count) {
+  for (std::span updates = last_updates; max_update_count > 0; --max_update_count) {
     updates = {updates.begin(), std::ranges::remove(updates, nullptr).begin()};
     // The reader of a single list would wait for the same misses.
     if (updates.size() < 2) return;
@@ -24,7 +24,8 @@ void prefetch_update_lists(std::span<const PackedUpdate*> last_updates) {
   }
 }
 
-const PackedUpdate* UpdateLog::append_update(const PackedUpdate& update, std::string_view patch) {
+const PackedUpdate* UpdateLog::append_update(VesselId vessel, uint64_t sequence,
+                                             const PackedUpdate& update, std::string_view patch) {
   constexpr size_t kAlignment = alignof(PackedUpdate);
   const size_t size = (sizeof(update) + patch.size() + kAlignment - 1) / kAlignment * kAlignment;
   if (size > free_bytes_.size()) {
@@ -38,7 +39,14 @@ const PackedUpdate* UpdateLog::append_update(const PackedUpdate& update, std::st
   free_bytes_ = free_bytes_.subspan(size);
   if (free_bytes_.size() > kPrefetchDistanceBytes + sizeof(update))
     prefetch_bytes(&free_bytes_[kPrefetchDistanceBytes], sizeof(update));
+  if (sequence % SkipPointer::kInterval == 0) skip_pointers_.push_back({vessel, sequence, record});
   return record;
+}
+
+std::vector<SkipPointer> UpdateLog::list_skip_pointers() const {
+  std::vector<SkipPointer> pointers = skip_pointers_;
+  std::ranges::stable_sort(pointers, {}, &SkipPointer::vessel);
+  return pointers;
 }
 
 }  // namespace subspace

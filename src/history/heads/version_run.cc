@@ -69,6 +69,15 @@ void patch_payload(std::string& payload, size_t prefix_size, size_t suffix_size,
   }
 }
 
+// Prefetches the updates of the last few of `pointers`, and returns the other pointers.
+std::span<const SkipPointer> prefetch_last_intervals(std::span<const SkipPointer> pointers) {
+  std::array<const PackedUpdate*, 32> updates{};
+  const size_t count = std::min(updates.size(), pointers.size());
+  std::ranges::transform(pointers.last(count), updates.begin(), &SkipPointer::update);
+  prefetch_update_lists(updates, SkipPointer::kInterval);
+  return pointers.first(pointers.size() - count);
+}
+
 }  // namespace
 
 class VersionRun::BackwardReader {
@@ -130,7 +139,7 @@ UpdateStep VersionRun::pack_last_version(const VesselUpdate& update, UpdateLog& 
   step.prefix_size = packed.prefix_size = static_cast<uint16_t>(prefix_size);
   step.suffix_size = packed.suffix_size = static_cast<uint16_t>(suffix_size);
   packed.patch_size = static_cast<uint16_t>(old_patch.size());
-  step.predecessor = log.append_update(packed, old_patch);
+  step.predecessor = log.append_update(last_->vessel, last_->sequence, packed, old_patch);
   return step;
 }
 
@@ -170,12 +179,15 @@ void VersionRun::append_predecessors(const VersionQuery& query,
   }
 }
 
-std::span<const Version> VersionRun::unpack_versions(std::vector<Version>& buffer) const {
+std::span<const Version> VersionRun::unpack_versions(
+    std::vector<Version>& buffer, std::span<const SkipPointer> skip_pointers) const {
   const size_t count = last_->sequence - first_sequence_ + 1;
   buffer.resize(std::max(buffer.size(), count));
   buffer[count - 1] = *last_;
   BackwardReader reader(*this);
   for (size_t index = count - 1; index > 0; --index) {
+    if (!skip_pointers.empty() && skip_pointers.back().sequence + 1 == buffer[index].sequence)
+      skip_pointers = prefetch_last_intervals(skip_pointers);
     reader.read_predecessor(buffer[index], buffer[index - 1]);
   }
   return std::span(buffer).first(count);

@@ -49,7 +49,9 @@ class VersionRun {
   // holds for `query`.
   void append_predecessors(const VersionQuery& query, std::vector<VersionPtr>& versions) const;
   // Returns all versions in order. They are stored in `buffer`, whose allocations are reused.
-  std::span<const Version> unpack_versions(std::vector<Version>& buffer) const;
+  // The updates of `skip_pointers`, which belong to this run and ascend, are prefetched.
+  std::span<const Version> unpack_versions(std::vector<Version>& buffer,
+                                           std::span<const SkipPointer> skip_pointers = {}) const;
 
  private:
   class BackwardReader;

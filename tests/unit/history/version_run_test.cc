@@ -1,5 +1,6 @@
 #include "history/heads/version_run.h"
 
+#include <algorithm>
 #include <random>
 
 #include <gtest/gtest.h>
@@ -41,9 +42,14 @@ TEST(VersionRunTest, UpdatesKeepAllVersionsAndNeverOverwriteASharedOne) {
     EXPECT_EQ(version.payload, original.payload);
   };
   for (const VersionPtr& version : shared_versions) expect_unchanged(*version);
+  const std::vector<SkipPointer> skip_pointers = log.list_skip_pointers();
+  ASSERT_GT(skip_pointers.size(), 1);
+  EXPECT_TRUE(std::ranges::is_sorted(skip_pointers, {}, &SkipPointer::sequence));
+  for (const SkipPointer& pointer : skip_pointers)
+    EXPECT_EQ(pointer.update->attitude, expected.at(pointer.sequence).attitude);
   for (const VersionRun* versions : {&run, &copy}) {
     std::vector<Version> buffer;
-    ASSERT_EQ(versions->unpack_versions(buffer).size(), expected.size());
+    ASSERT_EQ(versions->unpack_versions(buffer, skip_pointers).size(), expected.size());
     for (const Version& version : buffer) expect_unchanged(version);
   }
 }
