@@ -4,6 +4,7 @@
 
 #include "history/codec/byte_patch.h"
 #include "history/codec/residual_coding.h"
+#include "model/zstd_contexts.h"
 
 namespace subspace {
 namespace {
@@ -100,8 +101,8 @@ void PayloadCoder::encode_initial_value(std::string_view value, BitWriter& bits)
   }
   // Compression fails unless it saves more than the frame's size field costs.
   std::string frame(value.size() - kWordBytes, '\0');
-  const size_t size =
-      ZSTD_compress(frame.data(), frame.size(), value.data(), value.size(), /*compressionLevel=*/1);
+  const size_t size = ZSTD_compressCCtx(get_compression_context(), frame.data(), frame.size(),
+                                        value.data(), value.size(), /*compressionLevel=*/1);
   if (ZSTD_isError(size) != 0) return bits.write_count(0);
   bits.write_count(size);
   bits.write_bytes({frame.data(), size});
@@ -114,7 +115,8 @@ void PayloadCoder::decode_initial_value(BitReader& bits) {
   const std::string_view frame = bits.read_bytes(frame_size);
   const size_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   value_.resize(std::min(size, kMaxCompressedValueBytes));
-  if (ZSTD_decompress(value_.data(), value_.size(), frame.data(), frame.size()) != value_.size()) {
+  if (ZSTD_decompressDCtx(get_decompression_context(), value_.data(), value_.size(), frame.data(),
+                          frame.size()) != value_.size()) {
     bits.mark_failed();
   }
 }

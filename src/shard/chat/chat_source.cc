@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include "common/check.h"
+#include "model/zstd_contexts.h"
 #include "shard/records/record_codec.h"
 #include "tiering/block_set.h"
 #include "tiering/upload_queue.h"
@@ -28,8 +29,8 @@ using TextsBySerial = std::map<uint64_t, ColdText>;
 std::string encode_chat_block(const TextsBySerial& texts) {
   const std::string content = encode_record(kChatBlockVersion, texts);
   std::string frame(ZSTD_compressBound(content.size()), '\0');
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(),
-                                    ZSTD_CLEVEL_DEFAULT);
+  const size_t size = ZSTD_compressCCtx(get_compression_context(), frame.data(), frame.size(),
+                                        content.data(), content.size(), ZSTD_CLEVEL_DEFAULT);
   SUBSPACE_CHECK(ZSTD_isError(size) == 0);
   frame.resize(size);
   return frame;
@@ -41,7 +42,8 @@ StatusOr<TextsBySerial> decode_chat_block(std::string_view frame) {
   const size_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   std::string content(std::min(size, kMaxChatBlockBytes), '\0');
   uint8_t version = 0;
-  if (ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()) != size ||
+  if (ZSTD_decompressDCtx(get_decompression_context(), content.data(), content.size(), frame.data(),
+                          frame.size()) != size ||
       !decode_record(content, version, texts) || version != kChatBlockVersion) {
     return absl::InternalError("a block of chat is malformed or of another format version");
   }
