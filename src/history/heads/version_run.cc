@@ -184,8 +184,6 @@ std::span<const Version> VersionRun::unpack_versions(
   const size_t count = last_->sequence - first_sequence_ + 1;
   buffer.resize(std::max(buffer.size(), count));
   buffer[count - 1] = *last_;
-  // Without ownership, the copies in its predecessors need no atomic operations.
-  buffer[count - 1].attributes = {AttributesPtr(), last_->attributes.get()};
   BackwardReader reader(*this);
   for (size_t index = count - 1; index > 0; --index) {
     if (!skip_pointers.empty() && skip_pointers.back().sequence + 1 == buffer[index].sequence)

@@ -49,8 +49,7 @@ class VersionRun {
   // holds for `query`.
   void append_predecessors(const VersionQuery& query, std::vector<VersionPtr>& versions) const;
   // Returns all versions in order. They are stored in `buffer`, whose allocations are reused.
-  // The updates of `skip_pointers`, which belong to this run and ascend, are prefetched. The
-  // versions may point to the attributes of get_last() without owning them.
+  // The updates of `skip_pointers`, which belong to this run and ascend, are prefetched.
   std::span<const Version> unpack_versions(std::vector<Version>& buffer,
                                            std::span<const SkipPointer> skip_pointers = {}) const;
 

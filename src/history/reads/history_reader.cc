@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/prefetch.h"
 #include "common/slot.h"
 
 #include "history/definitions/definitions.h"
@@ -18,8 +17,6 @@ namespace {
 
 // Covers the heads, and an observer's list of five feeds.
 constexpr PrefetchStage kUpdateStageCount = 6;
-// The queued updates are in the cache of the writer's CPU.
-constexpr size_t kQueuePrefetchDistance = 2;
 
 }  // namespace
 
@@ -88,8 +85,6 @@ void HistoryReader::apply_batch(ChangeBatch& batch) {
   };
   // A copy is valid from before the change that attaches it until after its last update.
   const auto prefetch = [&](size_t index, PrefetchStage stage) {
-    if (stage == 0 && index + kQueuePrefetchDistance < batch.updates.size())
-      prefetch_object(&batch.updates[index + kQueuePrefetchDistance]);
     batch.updates[index].shard->prefetch_vessel(batch.updates[index].update.vessel, stage);
   };
   run_prefetch_pipeline<kUpdateStageCount>(batch.updates.size(), prefetch, [&](size_t index) {
@@ -97,7 +92,6 @@ void HistoryReader::apply_batch(ChangeBatch& batch) {
     auto& [shard, update] = batch.updates[index];
     update.step.patch = patches.substr(0, update.step.patch.size());
     patches.remove_prefix(update.step.patch.size());
-    prefetch_bytes(patches.data(), std::min<size_t>(patches.size(), 64));
     shard->append_update(update);
   });
   apply_changes(batch.updates.size());
