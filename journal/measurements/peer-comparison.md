@@ -62,4 +62,4 @@ which took 5.2 µs against 13.4 without the scenario's viewers. The checker foun
 
 The separate loops explain about half of the difference. On a busy machine, without profile guidance and at half the rate, one loop per node took 11.0 and 8.5 µs, beside 12.2 and 9.7 with scene and gateway loops.
 The rest was not traced. Candidates are the viewers, the second table of heads that one loop keeps too, and [the update log's lists](../decisions/update-log.md#each-change), which made `store` dearer in this scenario.
-The release was not run beside it. Nothing was changed for this figure.
+The release was not run beside it. Nothing was changed for this figure. [update-cost](../decisions/update-cost.md) has a later profile, and two small gains.
