@@ -29,18 +29,19 @@ Both runs had no violation, and missed most waits on that busy machine. The quie
 
 ### With half of the players moving
 
-A player whose receiver is at its limit now waits in a set, and the scan goes on. Two runs followed, without PGO; neither had a violation.
+A player whose receiver is at its limit now waits in a set, and the scan goes on. Three runs followed, without PGO; none had a violation.
 
 | run | players on the six gateways after 30 s | stop of six, s | `update_ack`: worst p99, p99.9 | waits missed |
 |---|---|---|---|---|
 | an AMD host that withheld 2.9 cores | 10,959, 11,086 | 8.4, 6.8 | 188, 246 ms | nine |
 | a quiet Intel host, with the two changes below | 15,831, 16,033 | 11.0, 11.1 | 16.9, 127 ms | `update_ack`, by its p99.9 |
+| 3e65ad8c on a quiet AMD host | 15,846, 16,035 | 10.9, 10.8 | 12.3, 16.9 ms | none |
 
 A stopping loop now redirects at least 50 players a second instead of 200, because the first run was latest during the stops. A loop with few players moves them at an average loop's pace, because the last players
 returned at 7 a second in the simulator. The hosts differ, so neither change's own gain is known.
 
 Most late acknowledgements of the second run fell into three seconds, at 15, 31 and 118 s, with about 14% of each; the second of them is at the start of a stop. We did not trace them. That build lacked the
-fix of the main loops' stalls after an early checkpoint.
+fix of the main loops' stalls after an early checkpoint, which the third has.
 
 ## The upgrade
 
