@@ -1,10 +1,27 @@
-# A replica that falls behind in a large import repeats its snapshots (open)
+# A replica that fell behind in a large import repeated its snapshots
 
-**Found by** all three [large runs](../measurements/real-machines.md#the-second-series) of the second series. In each, one data node of 36 or 60 fell behind while about 3.5 GB of definitions per node were imported, and was still behind at the end of the ramp. In run 11 it installed five snapshots of its two shards.
-In run 17 it installed three snapshots of each of its two shards, 40 to 80 s apart. The last was followed by a replay that had not ended 40 s later. Its partners carried half as much load again.
+**Found by** all three [large runs](../measurements/real-machines.md#the-second-series) of the second series. In each, a data node fell behind while about 3.5 GB of definitions per node were imported, and was still behind at the end of the ramp.
+In run 11 it installed five snapshots of its two shards. In run 17 it installed three of each, 40 to 80 s apart, although the later ones began under a fraction of the full load. Its partners carried half as much load again.
 
-**Cause: not established.** The first snapshot is expected, since the import exceeds the 2 GiB of spilled log. The later ones began after the import, under a fraction of the full load, and yet the entries after them were gone. The leaders counted
-`retained_log_evicted_for_budget` more often than `retained_log_spilled`, and neither `spilled_log_expired` nor a refusal or a change of leader. `SpillUsage::file_bytes` includes compacted entries, so a file from the import may have kept the
-spill at its bound; that is a guess.
+**Cause.** All groups of a node share the 2 GiB of the [log spill](../decisions/log-spill.md), and the group whose write met that bound lost its own file. Each partner led one of the two shards and followed the other, and spilled the
+import of both, about 1.75 GB each. Once the led shard had lost its file, the followed shard's file grew to nearly the whole bound. A follower does not learn that the lagging member is getting a snapshot, so it kept that file. The entries
+after each snapshot had only the remainder. A recipient's group also spills up to 128 MiB at once and others about 16 MiB, so it tended to meet the bound first again.
 
-**Next step.** Log the reason whenever `drop_entries_through` passes a snapshot's recipient, and repeat an import of that size with one slow replica on one machine.
+**Evidence.** The mechanism is reproduced in simulation. That it caused the real runs' snapshots is inferred from run 17's counters, which are per node and not per group. On both partners, spills became more frequent with the
+ramp until 90 to 110 s after the import, and then fell to one in 20 s while evictions continued. That fits a follower's file that survived until then. The large runs were not repeated.
+
+**Wrong guess.** We suspected that `SpillUsage::file_bytes` counts compacted entries. It does, but the reproduction is fixed without changing that.
+
+**Fix.** A group that meets the bound drops the files of groups with a lower priority, lowest first: followers, then leaders without a snapshot's recipient. A follower's file is needed only if it comes to lead. `spilled_log_preempted` counts
+these drops. Dropping entries that a recipient needs logs a warning with the reason, and counts as `snapshot_recipient_entries_dropped`.
+
+**Tests**, with a bound of 256 KiB and snapshots at 32 KiB/s. They count the returning node's snapshots.
+
+| `LogSpillTest` | import | before | after |
+|---|---|---|---|
+| `FollowerSpillOfAnImportYieldsToTheLeader`, seeds 1 to 8 | two shards, 0.75 of the bound each | 3 in four seeds, 1 in three, 0 in one | 0 |
+| `SpillOfAnImportYieldsToASnapshotRecipient` | two shards of 1.5 times the bound, then 0.75 for another absent node | 3 | 2, one per shard |
+| `ImportBeyondTheSizeLimitNeedsOneSnapshotPerShard` | two shards, 1 to 1.75 times the bound each | not run | 2, one per shard |
+
+**Limits**, from reading the code. A snapshot is still repeated if the recipients' own entries exceed the bound before they have caught up, as when an import continues for 2 GiB after the snapshot began. That transfer is not cancelled, and the
+entries spilled during its rest count against the next one. If a link is replaced during an installation, the leader's next transfer is refused, which ends the recipient's exemption without a warning. Run 11 had many link failures, so that may have contributed there.

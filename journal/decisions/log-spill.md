@@ -24,6 +24,8 @@ is spilled until the member is back within the log; otherwise a node that is gon
 A snapshot's recipient is exempt from both the age and that rule. On real machines, a replica whose host had withheld two cores installed 34 snapshots in three minutes and
 never caught up, because the entries after each one were dropped during its transfer.
 
+The groups of a node share the bounds [by priority](../bugs/replica-repeats-snapshots-after-import.md): a snapshot's recipient, then a leader, then a follower.
+
 ## Result
 
 One run each at full size on a 32-core machine, with an absence of 20 s:

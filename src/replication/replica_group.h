@@ -86,6 +86,10 @@ class ReplicaGroup {
   GroupStatus get_status() const;
 
  private:
+  // What the loss of a group's spilled entries costs: nothing unless the replica comes to lead, one
+  // snapshot, or a repeated snapshot.
+  enum class SpillPriority { kFollower, kLeader, kSnapshotRecipient };
+
   void create_record();
   void flush_new_record();
   void continue_installation(const std::shared_ptr<SnapshotInstaller>& installer,
@@ -101,8 +105,12 @@ class ReplicaGroup {
   void update_snapshot_recipients();
   void compact_log();
   bool is_spill_useful() const;
+  SpillPriority get_spill_priority() const;
+  bool reclaim_spill_capacity();
   bool try_spill_retained_entries();
-  void drop_entries_through(LogIndex index);
+  void drop_spilled_entries(std::string_view reason);
+  // `reason` is logged if a snapshot's recipient needs one of the entries.
+  void drop_entries_through(LogIndex index, std::string_view reason);
   void advance_capture();
   void rewrite_log_after(LogIndex index);
   bool is_disk_slow() const;
@@ -131,7 +139,7 @@ class ReplicaGroup {
   Raft raft_;
   RaftOutput output_;
   GroupLogWriter log_writer_;
-  LogSpill spill_{host_, shard_, raft_, [this] { drop_entries_through(spill_.get_last_index()); }};
+  LogSpill spill_{host_, shard_, raft_, [this] { drop_spilled_entries("the spill file failed"); }};
   // Entries that a member lacks were dropped, so it needs a snapshot in any case.
   bool has_dropped_needed_entries_ = false;
   LogUsage log_usage_;  // as last reported

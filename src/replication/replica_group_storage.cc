@@ -8,6 +8,11 @@
 #include "subspace/internal/replication.pb.h"
 
 namespace subspace {
+namespace {
+
+constexpr std::string_view kSpillFullReason = "the spill is at its limit of bytes or entries";
+
+}  // namespace
 
 void ReplicaGroup::create_record() {
   run_store_work(
@@ -223,21 +228,21 @@ void ReplicaGroup::compact_log() {
                                ? host_.options.snapshot_retained_log_bytes
                                : host_.options.retained_log_bytes;
   if (raft_.get_replicated_index() >= log.get_base_index()) has_dropped_needed_entries_ = false;
-  drop_entries_through(index);
+  drop_entries_through(index, "every member has stored them");
 
   index = spill_.get_last_index();
   if (!spill_.is_empty() && !is_spill_useful()) {
     SUBSPACE_COUNT_PATH("spilled_log_expired");
-    drop_entries_through(index);
+    drop_spilled_entries("the spill has expired");
   }
   const auto exceeds_limit = [&] { return log.count_bytes(index, checkpoint_index) > max_bytes; };
   if (!exceeds_limit() || try_spill_retained_entries()) return;
   while (exceeds_limit()) index = index + 1;
-  drop_entries_through(index);
+  drop_entries_through(index, kSpillFullReason);
 }
 
 void ReplicaGroup::evict_retained_entries() {
-  if (!try_spill_retained_entries()) drop_entries_through(get_checkpoint_index());
+  if (!try_spill_retained_entries()) drop_entries_through(get_checkpoint_index(), kSpillFullReason);
 }
 
 // A snapshot's recipient needs the later entries however long the transfer takes.
@@ -249,15 +254,52 @@ bool ReplicaGroup::is_spill_useful() const {
               host_.options.max_spilled_log_age);
 }
 
+ReplicaGroup::SpillPriority ReplicaGroup::get_spill_priority() const {
+  if (has_snapshot_recipient()) return SpillPriority::kSnapshotRecipient;
+  return is_leader() ? SpillPriority::kLeader : SpillPriority::kFollower;
+}
+
+// Drops the spills of lower priority, lowest first, until the retained entries fit the node's
+// bounds. Returns whether they fit.
+bool ReplicaGroup::reclaim_spill_capacity() {
+  while (!spill_.can_spill_through(get_checkpoint_index())) {
+    ReplicaGroup* lowest = this;
+    for (const ShardId shard : host_.list_groups()) {
+      ReplicaGroup* group = host_.find_group(shard);
+      if (!group->spill_.is_empty() && group->get_spill_priority() < lowest->get_spill_priority())
+        lowest = group;
+    }
+    if (lowest == this) return false;
+    SUBSPACE_COUNT_PATH("spilled_log_preempted");
+    lowest->drop_spilled_entries("a group of higher priority needs the spill's capacity");
+  }
+  return true;
+}
+
 bool ReplicaGroup::try_spill_retained_entries() {
-  if (!is_spill_useful() || !spill_.can_spill_through(get_checkpoint_index())) return false;
+  if (!is_spill_useful() || !reclaim_spill_capacity()) return false;
   spill_.spill_through(get_checkpoint_index());
   update_log_usage();
   return true;
 }
 
-void ReplicaGroup::drop_entries_through(LogIndex index) {
+void ReplicaGroup::drop_spilled_entries(std::string_view reason) {
+  drop_entries_through(spill_.get_last_index(), reason);
+}
+
+void ReplicaGroup::drop_entries_through(LogIndex index, std::string_view reason) {
   if (index > raft_.get_log().get_base_index()) {
+    for (const auto& [peer, snapshot_index] : snapshot_recipients_) {
+      if (!is_leader() || snapshot_sender_.is_waiting(shard_, peer) ||
+          std::max(raft_.get_match_index(peer), snapshot_index) >= index)
+        continue;
+      SUBSPACE_COUNT_PATH("snapshot_recipient_entries_dropped");
+      log_warning(
+          "shard {}: dropping the entries through index {}, which node {} needs after its "
+          "snapshot, because {} ({} entries and {} bytes spilled, max_spilled_log_bytes is {})",
+          shard_, index, peer, reason, host_.spill_usage.entry_count, host_.spill_usage.file_bytes,
+          host_.options.max_spilled_log_bytes);
+    }
     has_dropped_needed_entries_ |= index > raft_.get_replicated_index();
     raft_.compact_log(index);
   }
