@@ -215,6 +215,43 @@ TEST_F(StoreOutageTest, ReadsOfMovedDataDoNotDelayOtherReads) {
   }
 }
 
+// Both backlogs are loaded by the gateway's feed, which has many readers.
+TEST_F(StoreOutageTest, BacklogOfMovedChatDoesNotDelayThatOfAnotherReader) {
+  options_.node.history.tiering.min_chat_age = 1min;
+  const auto channel = format_message<v1::Channel>("name: 'all'");
+  BlockingClient& sender = connect_to_node({PlayerId(1)}, 0);
+  EXPECT_GRANTED(sender.send_chat(channel, "moved"));
+  run_for(2min);
+  // Replicas hold recent chat in memory.
+  for (const NodeId node : get_cluster().list_nodes()) {
+    SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+  }
+  for (const char* text : {"second", "third"}) EXPECT_GRANTED(sender.send_chat(channel, text));
+  for (uint64_t id = 2; id < 10; ++id)
+    EXPECT_GRANTED(connect_to_node({PlayerId(id)}, 0).join_channel(channel));
+  BlockingClient& stalled_reader = connect_to_node({PlayerId(10)}, 0);
+  BlockingClient& reader = connect_to_node({PlayerId(11)}, 0);
+
+  // The store fails after the read of the join, and before that of the backlog.
+  get_cluster().get_bucket().faults = {.latency = {500ms, 500ms}};
+  stalled_reader.get_client().send(
+      format_message<v1::JoinChannel>("channel <name: 'all'> after_sequence: 0"));
+  run_for(100ms);
+  get_cluster().get_bucket().faults = {.latency = {20s, 20s}, .failure_probability = 1};
+  run_for(1s);
+  ASSERT_EQ(stalled_reader.get_client().get_unanswered_count(), 0);
+
+  EXPECT_GRANTED(reader.join_channel(channel, 2));
+  EXPECT_GRANTED(sender.send_chat(channel, "fourth"));
+  run_for(1s);
+  EXPECT_EQ(reader.get_chat_messages().size(), 2);
+  EXPECT_TRUE(stalled_reader.get_chat_messages().empty());
+  get_cluster().get_bucket().faults = {};
+  run_for(1min);
+  EXPECT_EQ(stalled_reader.get_chat_messages().size(), 4);
+}
+
 // The store fails at once, or hangs. No stalled read gives up its share of the output budget.
 TEST_F(StoreOutageTest, ReadsOfMovedDataFreeTheOutputBudgetBeforeTheirTimeout) {
   options_.node.gateway.output_budget_bytes = size_t{1} << 20;

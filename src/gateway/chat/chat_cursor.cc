@@ -137,9 +137,9 @@ void ChatCursor::request_backlog() {
       std::min<uint64_t>(feed_.get_newest_sequence() - *delivered_sequence_, kMaxChatReadSize));
   // After a change of leader, all readers of a channel lack the same few messages.
   if (feed_.can_load_messages(*delivered_sequence_ + 1)) {
-    if (!feed_.is_loading())
+    if (feed_.load_messages(*delivered_sequence_ + 1, *this))
       budgets_.charge_cpu_time(estimate_lookup_cost(1) + estimate_chat_cost(message_count));
-    return feed_.load_messages(*delivered_sequence_ + 1, *this);
+    return;
   }
   backlog_read_.emplace(context_.loop);
   backlog_reservation_.run_when_granted(

@@ -40,9 +40,11 @@ bool ChatFeed::can_load_messages(uint64_t first_sequence) const {
          newest_sequence_ - first_sequence < kMaxRecentMessages / 2;
 }
 
-void ChatFeed::load_messages(uint64_t first_sequence, ChatSubscriber& subscriber) {
+bool ChatFeed::load_messages(uint64_t first_sequence, ChatSubscriber& subscriber) {
   subscriber.is_awaiting_load_ = true;
-  if (load_) return;
+  // Older messages may be in an object store that fails, so no subscriber waits for them.
+  if (load_ && first_sequence <= first_loaded_sequence_) return false;
+  first_loaded_sequence_ = first_sequence;
   SUBSPACE_COUNT_PATH("chat_backlog_shared");
   v1::ReadChat request;
   *request.mutable_channel() = channel_;
@@ -51,6 +53,7 @@ void ChatFeed::load_messages(uint64_t first_sequence, ChatSubscriber& subscriber
   read_chat_page(
       shards_, std::move(request),
       load_.emplace(loop_).guard([this](const v1::Reply& reply) { accept_loaded_page(reply); }));
+  return true;
 }
 
 void ChatFeed::accept_loaded_page(const v1::Reply& reply) {

@@ -51,10 +51,10 @@ class ChatFeed final : private ChannelListener {
   }
   // Whether a subscriber that lacks the message should call load_messages() rather than read it.
   bool can_load_messages(uint64_t first_sequence) const;
-  bool is_loading() const { return load_.has_value(); }
-  // Extends the recent messages back to `first_sequence`, unless a load is running. `subscriber`
-  // gets on_channel_advanced() when the load has ended, with or without that message.
-  void load_messages(uint64_t first_sequence, ChatSubscriber& subscriber);
+  // Extends the recent messages back to `first_sequence`. It replaces a running load that begins
+  // earlier, and returns false if it waits for any other. `subscriber` gets on_channel_advanced()
+  // when the load has ended, with or without that message.
+  bool load_messages(uint64_t first_sequence, ChatSubscriber& subscriber);
   // As of the latest message.
   bool is_broadcast() const { return is_broadcast_; }
 
@@ -93,6 +93,7 @@ class ChatFeed final : private ChannelListener {
   uint64_t expired_sequence_ = 0;
   // Exists while a read is in flight, or waits to be repeated.
   std::optional<TaskScope> load_;
+  uint64_t first_loaded_sequence_ = 0;
 };
 
 // The feeds of the channels that this node's connections have joined.
