@@ -19,6 +19,7 @@ PeerRouter::~PeerRouter() { peers_.set_handler(Service::kRouting, nullptr); }
 void PeerRouter::set_topology(const internal::Topology& topology) {
   client_addresses_.clear();
   machine_nodes_.clear();
+  data_nodes_.clear();
   const auto has_left = [&](NodeId node) {
     return is_ephemeral(node) && node != peers_.get_local_node() &&
            find_node_record(topology, node) == nullptr;
@@ -30,8 +31,12 @@ void PeerRouter::set_topology(const internal::Topology& topology) {
   for (const internal::NodeRecord& node : topology.nodes()) {
     if (local != nullptr && node.machine() == local->machine()) machine_nodes_.emplace(node.id());
     if (!node.is_draining()) client_addresses_[NodeId(node.id())] = node.client_address();
-    if (node.is_gateway_only()) gateway_only_nodes_.emplace(node.id());
-    if (!node.is_gateway_only()) data_nodes_by_machine[node.machine()].emplace_back(node.id());
+    if (node.is_gateway_only()) {
+      gateway_only_nodes_.emplace(node.id());
+    } else {
+      data_nodes_.emplace_back(node.id());
+      data_nodes_by_machine[node.machine()].emplace_back(node.id());
+    }
   }
   data_nodes_by_gateway_.clear();
   for (const internal::NodeRecord& node : topology.nodes()) {
@@ -39,6 +44,11 @@ void PeerRouter::set_topology(const internal::Topology& topology) {
     if (node.is_gateway_only() && data_nodes.size() == 1)
       data_nodes_by_gateway_[NodeId(node.id())] = data_nodes.front();
   }
+}
+
+bool PeerRouter::reaches_most_data_nodes() const {
+  const auto is_linked = [this](NodeId node) { return peers_.is_link_up(node); };
+  return 2 * std::ranges::count_if(data_nodes_, is_linked) > std::ssize(data_nodes_);
 }
 
 bool PeerRouter::is_slow(NodeId node) const {

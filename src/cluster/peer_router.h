@@ -69,6 +69,7 @@ class PeerRouter final : public Router, private PeerHandler {
   // In ascending order.
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
   bool is_lagging(ShardId shard, NodeId node) const override;
+  bool reaches_most_data_nodes() const override;
   bool is_on_local_machine(NodeId node) const override { return machine_nodes_.contains(node); }
   // A slow disk delays neither commits nor their application, so it costs only the leaderships.
   // A gateway-only node has the verdict of its machine's data node, if there is exactly one.
@@ -119,6 +120,7 @@ class PeerRouter final : public Router, private PeerHandler {
   std::set<NodeId> connected_peers_;
   std::set<NodeId> stopping_nodes_;
   std::set<NodeId> gateway_only_nodes_;
+  std::vector<NodeId> data_nodes_;
   std::set<NodeId> machine_nodes_;
   std::map<NodeId, StoreAccess> store_access_by_node_;
   std::map<NodeId, NodeId> data_nodes_by_gateway_;

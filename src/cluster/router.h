@@ -21,6 +21,8 @@ class Router {
   // Whether `node` says that its replica of `shard` has applied no recent entry. Without a leader,
   // all replicas lag. Listeners are not told of changes.
   virtual bool is_lagging(ShardId shard, NodeId node) const = 0;
+  // Whether over half of the data nodes are linked to the local node, or are that node.
+  virtual bool reaches_most_data_nodes() const { return true; }
   // Whether `node` has the machine label of the local node.
   virtual bool is_on_local_machine(NodeId /*node*/) const { return false; }
   // Whether `node` says that its network or CPU is much slower than those of its peers. Players

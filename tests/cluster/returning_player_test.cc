@@ -39,16 +39,43 @@ TEST_F(ReturningPlayerTest, WaitsAtAStartingNodeThatRefusesNewLogins) {
   login.set_previous_login_id(connect_raw_player(1)->get_received().welcome().login_id());
   for (const NodeId node : get_cluster().list_nodes()) get_cluster().kill_node(node);
   SUBSPACE_EXPECT_OK(get_cluster().restart_node(NodeId(1)));
-  run_for(2s);
+  // They load no replica, and `duration` is too short for the disk watchdog to close their links.
+  const auto run_with_loading_peers = [this](Duration duration) {
+    for (const NodeId node : {NodeId(2), NodeId(3)}) {
+      SUBSPACE_EXPECT_OK(get_cluster().restart_node(node));
+      get_cluster().get_machine(node).get_loop().hang_queue(BackgroundQueue::kRead);
+    }
+    run_for(duration);
+  };
+  run_with_loading_peers(2s);
   EXPECT_EQ(open_raw_connection()->log_in(make_login(2)).disconnect().code(), v1::UNAVAILABLE);
   const auto player = open_raw_connection();
   v1::ClientFrame frame;
   *frame.mutable_login() = login;
   player->get_connection().send(frame.SerializeAsString());
-  run_for(14s);
+  for (int count = 0; count < 4; ++count) run_with_loading_peers(3500ms);
   for (const NodeId node : {NodeId(2), NodeId(3)})
     SUBSPACE_EXPECT_OK(get_cluster().restart_node(node));
   EXPECT_TRUE(wait_until([&] { return player->get_received().welcome().is_resumed(); }));
+}
+
+TEST_F(ReturningPlayerTest, LeavesAStartingNodeThatIsPartitionedFromItsPeers) {
+  std::vector<BlockingClient*> players;
+  for (uint64_t id = 1; id <= 20; ++id) players.push_back(&create_player(id));
+  simulation_.get_network().partition({"node1"}, {"node2", "node3"});
+  SUBSPACE_EXPECT_OK(get_cluster().restart_node(NodeId(1)));
+  v1::Login login = make_login(21);
+  login.set_previous_login_id(1);
+  v1::ClientFrame frame;
+  *frame.mutable_login() = login;
+  const auto player = open_raw_connection();
+  player->get_connection().send(frame.SerializeAsString());
+  run_for(3500ms);
+  EXPECT_EQ(player->get_received().disconnect().code(), v1::UNAVAILABLE);
+  const auto is_connected = [](BlockingClient* client) {
+    return client->get_client().is_connected();
+  };
+  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(players, is_connected); }, 5s));
 }
 
 // Each other node takes a player from node 1 every 36 ms, so 200 players each need 7.2 s.

@@ -24,8 +24,10 @@ void ShardHealth::take_samples() {
     int& count = stalled_sample_counts_[index];
     count = is_stalled ? std::min(count + 1, kSamplesWithoutLeader) : 0;
   }
-  if (!is_starting()) return;
+  if (remaining_startup_time_ <= 0s) return;
   remaining_startup_time_ -= kSampleInterval;
+  minority_time_ =
+      dependencies_.router.reaches_most_data_nodes() ? 0s : minority_time_ + kSampleInterval;
   if (attached_count > 0)
     remaining_startup_time_ = std::min(remaining_startup_time_, kMaxStartupSkew);
   if (attached_count == stalled_sample_counts_.size()) remaining_startup_time_ = 0s;
