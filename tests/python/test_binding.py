@@ -3,19 +3,21 @@
 import asyncio
 import contextlib
 import gc
+import mmap
 import threading
 import weakref
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 import websockets
 
+from local_cluster import Endpoint, make_vessel
 from subspace import (
     Client, DefinitionCache, Listener, Location, Observer, Options, RequestError, link,
     messages as v1)
 from subspace.orbit import load_solar_system
-from test_recovery import (
-    CHANNEL, ScriptedSession, connect_to_script, get_error_code, ignore_request)
+from test_recovery import CHANNEL, connect_to_script, get_error_code, ignore_request
 
 EARTH = 4
 WELCOME_FRAME = v1.ServerFrame(welcome=v1.Welcome(protocol_version=1)).SerializeToString()
@@ -187,8 +189,83 @@ async def test_failed_download_of_definitions_raises():
             request, v1.RATE_LIMITED)
         cache = DefinitionCache(client)
         assert await get_error_code(cache.fetch_missing()) == v1.RATE_LIMITED
-        cluster.handle_request = ScriptedSession.send_reply
+        # One raw block of 5 bytes.
+        zstd_frame = bytes.fromhex("28b52ffd 20 05 290000") + b"craft"
+        definition = v1.Definition(hash=b"hash", zstd_frame=zstd_frame)
+        cluster.handle_request = lambda session, request: session.send_frame(replies=[
+            v1.Reply(request_id=request.request_id, definitions={"definitions": [definition]})])
         await cache.fetch_missing()
+        assert cache.find_definition(2) == b"craft"
+
+
+async def test_withheld_definition_raises_after_the_request_timeout():
+    async with connect_to_script(request_timeout_s=2) as (cluster, client):
+        cluster.sessions[0].send_frame(
+            view=v1.ViewUpdate(versions=[make_version(2, definition_hash=b"hash")]))
+        await client.wait_until(lambda: client.view.vessels)
+        with pytest.raises(RequestError, match="within request_timeout"):
+            await DefinitionCache(client).fetch_missing()
+
+
+async def test_definitions_are_fetched_during_a_landing(plaintext_cluster):
+    async with Endpoint(plaintext_cluster, "tcp").make_player() as player:
+        vessel_id = await player.launch(make_vessel(definition=b"craft"))
+        await player.set_focus(v1.Focus(vessel_id=vessel_id))
+        landing = player.send(v1.SetFocus(focus=v1.Focus(vessel_id=vessel_id)))
+        cache = DefinitionCache(player)
+        await cache.fetch_missing()
+        assert cache.find_definition(vessel_id) == b"craft"
+        await landing
+
+
+async def test_cancelled_error_in_a_listener_loses_no_reply():
+    listener = Mock()
+    listener.on_view_update.side_effect = asyncio.CancelledError
+    async with connect_to_script(listener=listener) as (cluster, client):
+        cluster.handle_request = lambda session, request: session.send_frame(
+            view=v1.ViewUpdate(), replies=[v1.Reply(request_id=request.request_id)])
+        await asyncio.wait_for(client.stop_warp(), 30)
+        listener.on_view_update.assert_called_once()
+
+
+async def test_cancelled_error_in_a_token_refresh_closes_the_client():
+    async def refresh_token():
+        raise asyncio.CancelledError
+
+    async with connect_to_script(refresh_token=refresh_token) as (cluster, client):
+        cluster.sessions[0].disconnect(v1.UNAUTHENTICATED)
+        with pytest.raises(RequestError, match="UNAUTHENTICATED.*CancelledError"):
+            await client.receive_chat()
+
+
+async def test_landing_does_not_affect_a_running_iteration():
+    async with connect_to_script() as (cluster, client):
+        async def land_with(*vessel_ids):
+            cluster.sessions[0].send_frame(
+                view=v1.ViewUpdate(is_landing=True, versions=map(make_version, vessel_ids)))
+            await client.stop_warp()
+
+        await land_with(1, 2)
+        items, values = iter(client.view.vessels.items()), iter(client.view.vessels.values())
+        assert next(items) == (1, next(values))
+        await land_with(3)
+        assert (list(items), list(values)) == ([(2, make_version(2))], [make_version(2)])
+
+
+async def test_retained_chat_messages_do_not_keep_their_frames_in_memory():
+    def get_resident_bytes():
+        return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+    view = v1.ViewUpdate(versions=[make_version(1, name="x" * 500_000)])
+    async with connect_to_script() as (cluster, client):
+        initial_bytes = get_resident_bytes()
+        for sequence in range(1, 401):
+            cluster.sessions[0].send_frame(
+                view=view, chat_messages=[v1.ChatMessage(sequence=sequence)])
+            await client.stop_warp()
+        # The frames have 200 MB.
+        assert get_resident_bytes() - initial_bytes < 50e6
+        assert (await client.receive_chat()).sequence == 1
 
 
 async def test_on_close_is_the_last_call_if_a_listener_closes_the_client():

@@ -65,19 +65,19 @@ class Core:
 
     def __init__(self, options: core_pb2.Options) -> None:
         data = options.SerializeToString()
-        self._lock = threading.RLock()
+        self.lock = threading.RLock()
         self._client = _library.subspace_create(data, len(data), get_time_ms())
         # A daemon thread may still use the client while the interpreter exits.
         weakref.finalize(self, _library.subspace_destroy, self._client).atexit = False
 
     def call_function(self, name: str, *arguments: object) -> int:
         """Calls subspace_`name`(), with the client as its first argument."""
-        with self._lock:
+        with self.lock:
             return getattr(_library, "subspace_" + name)(self._client, *arguments)
 
     def read_result(self, name: str, *arguments: object) -> bytes:
         """The same for a function that returns the size of a result."""
-        with self._lock:
+        with self.lock:
             size = self.call_function(name, *arguments)
             return ctypes.string_at(_library.subspace_get_result(self._client), size)
 

@@ -1,6 +1,7 @@
 """One login: turns the core's events into the outcomes of requests and calls of the listener."""
 
 import asyncio
+import copy
 import logging
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -104,7 +105,8 @@ class Session:
             _notify_application(listener.on_channel_error, failure.channel, failure.error)
         else:
             if kind == "chat_message":
-                self.chat_messages.append(event.chat_message)
+                # A reference into the event would keep all events of its frame in memory.
+                self.chat_messages.append(copy.deepcopy(event.chat_message))
             elif kind == "close":
                 # If a listener has closed the client, the rest of its frame is still to come.
                 self._listener = Listener()
@@ -144,7 +146,10 @@ class Session:
         token, self._refresh_failure = b"", ""
         try:
             token = (await self._options.refresh_token() or "").encode()
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
+            # The callback may have awaited another task that was cancelled.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
             self._refresh_failure = f"; refresh_token raised {error!r}"
         self.link.core.call_function("provide_token", token, len(token), get_time_ms())
         self.link.schedule_poll()
@@ -159,5 +164,5 @@ def _notify_application(method: Callable[..., None], *arguments: object) -> None
     """An exception in the application must not lose the other events of a frame."""
     try:
         method(*arguments)
-    except Exception:
+    except (Exception, asyncio.CancelledError):
         logging.getLogger("subspace").exception("%r raised an exception", method)

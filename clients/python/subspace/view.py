@@ -1,7 +1,7 @@
 """The player's view and tracked vessels, which the core mirrors."""
 
 import struct
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, ItemsView, Iterator, Mapping, ValuesView
 
 from . import messages as v1
 from .link import CoreLink
@@ -36,7 +36,17 @@ class VersionTable(Mapping[int, v1.VesselVersion]):
         return repr(self.copy())
 
     def copy(self) -> dict[int, v1.VesselVersion]:
-        return dict(self)
+        """The versions of one frame, also if another thread runs the client."""
+        with self._link.core.lock:
+            return dict(self)
+
+    def items(self) -> ItemsView[int, v1.VesselVersion]:
+        """Of a copy(), so a frame that arrives during the iteration does not affect it."""
+        return self.copy().items()
+
+    def values(self) -> ValuesView[v1.VesselVersion]:
+        """Of a copy(), like items()."""
+        return self.copy().values()
 
     def _list_ids(self) -> memoryview:
         return memoryview(self._link.core.read_result("list_vessels", self._vessel_set)).cast("Q")
