@@ -612,3 +612,26 @@ A reader who wrote none of them compared 724766dd with 975f0534. No check accept
 | The sampler reads the peer traffic every 10 s and at the bounds of segments. | Equal without faults. A link that closes loses up to 10 s of its traffic instead of 1 s, so runs with faults **understate** it more. |
 | Bots share UDP sockets. | The same requests, but [cheaper for the gateways](../decisions/bot-sockets.md). Compare servers only at equal `--bots-per-udp-socket`. |
 | `make_small_options` and two cases of `failing_disk_test` turn the spill off. | Equal, as the earlier reader found: no assertion changed, and the 8 earlier seeds remain. A node that resumes from a spill is not covered by those two cases of readiness. |
+
+## Python on the core, shared decoding and samples
+
+A reader who wrote none of them compared a9193786 with 3e65ad8c. For a whole run, no check accepts a wrong delivery that it refused before.
+
+| change | verdict |
+|---|---|
+| `test_session.py`, `test_failover_policy.py` and `test_reconnection.py` are gone. | They drove a second implementation. By their names, each of the 31 cases has a counterpart in `tests/unit/client` or `test_binding.py`. Those missed [three regressions](python-on-the-core.md) of the public API. |
+| `test_differences.py` lost two cases of the Python decoder. | `DifferenceTest` has the bases of a cut view and a malformed record. Only the bots' decoder is still tested with truncations. |
+| An expected failure left `test_tracked_removal.py`. | It could not fail the suite. Nothing now shows that the released SDKs lack the look-up. |
+| `test_recovery.py` expects `Track` before `JoinChannel`. | Equal. |
+| The bots decode each version once per worker. | Equal but for collisions of 64-bit hashes; the record keeps 32 bits of a state anyway. The key covers the bytes, their kind, each field of the base and, where they are read, its attributes. Each bot keeps its own bases, so a difference without one is still an error. The benchmark **no longer runs the SDK's `DifferenceDecoder`**; the simulator, a unit test and a fuzzer do, and the last two compare both decoders. |
+| Record format 4 refers to an earlier copy of a version. | Equal. Each delivery keeps its entry, a reused `DecodedVersion` gets a new digest without a copy number, and a reference beyond the window is malformed. |
+| A part checks its own record, and `subspace-check --sample` does the same. | Stricter than no check, and **weaker than a check of all parts**: an event of an unrecorded player needs no request, and the universe may count more vessels than read back. `merge` takes this mode without an option if it gets fewer records than parts. |
+| The meter skips a vessel whose stamp or sequence shows that no update is due. | Equal. |
+| A bot also repeats an update after `INVALID_STAMP` and in a warp. | More load. Write gaps of long outages are **not comparable** with those of earlier bots. |
+| `SlowReplicasNeverLeaveAllFeedsToOneNode` became a test of shed levels. | The rule is gone. Two slow replicas are now bounded by the third's load, which that test does not cover. |
+| `load_planner_test` stays at 48 nodes, and `feed_cover_test` samples the counts above 48. | Equal up to the former limit. The planner is untested from 49 to 192 nodes. |
+| The filters of the orbit index, the log's spare files, `stop_shard` and coasting updates | Stricter. |
+| `WaitsAtAStartingNodeThatRefusesNewLogins` has peers that load, instead of peers that are down. | The same assertions and durations. The earlier setup required [a defect](partitioned-node-holds-reconnections.md). This change and the next are the reader's own. |
+| The last step of `test_failed_download_of_definitions_raises` gets a definition. | Stricter. It had accepted a `fetch_missing()` that downloaded nothing. |
+
+The simulator reached `chat_backlog_shared` in 1 of 300 seeds, because a shared load needs eight readers on one loop. That path rests on two cluster tests.

@@ -68,8 +68,8 @@ class ReplicaGroup {
   void request_capture(ClusterTime time, CaptureCallback on_done);
 
   bool needs_snapshot(const SnapshotMetadata& snapshot) const;
-  // False while background work reads or writes the replica's records.
   bool is_checkpointing() const { return checkpointing_bytes_ > 0; }
+  // False while background work reads or writes the replica's records.
   bool is_store_idle() const { return !is_store_busy_; }
   // Replaces the replica's data by the staged `snapshot`. Requires the two conditions above.
   void install_snapshot(const SnapshotMetadata& snapshot, Task on_installed);
