@@ -635,3 +635,11 @@ A reader who wrote none of them compared a9193786 with 3e65ad8c. For a whole run
 | The last step of `test_failed_download_of_definitions_raises` gets a definition. | Stricter. It had accepted a `fetch_missing()` that downloaded nothing. |
 
 The simulator reached `chat_backlog_shared` in 1 of 300 seeds, because a shared load needs eight readers on one loop. That path rests on two cluster tests.
+
+The same reader also read these later changes. The checker's new rules for suspensions and authority have had no second reading.
+
+| change | verdict |
+|---|---|
+| The finder in `test_flight_plans.py` starts beside the probe's owner. | Equal. It fixes the finder's start, which the warps need, and no assertion changed. |
+| `test_metrics_count_waits_and_refusals` waits for the refusal's counter. | Equal. The exact counts are still asserted, and a counter that never appears times out. |
+| The read-back waits for an idle universe before its final status. | Looser only for a message that is delivered within 30 s. A stuck one is still reported. |
