@@ -17,6 +17,15 @@ A tester who wrote none of these features read their code, and used them on thre
 
 Not tried: purchases from thinned history, the object store, more than three nodes, and settings that differ between nodes.
 
+A second tester, who did not write flight plans, used them from Python on three nodes, in one run, and found no defect.
+
+| case | result |
+|---|---|
+| 13 invalid plans: order, count, extreme times and positions, unknown bodies, thrust, a leg after a crash | Each error names the leg or the limit, and the vessel keeps its sequence. |
+| A host with a plan takes a dock, a merge and a rename; a detach and a split follow a leg | Listings and views at three times put the host, its visitor and the part at the right body. |
+| The owner ends the plan and writes another, in a viewer's past | The viewer's listing and view lose the host and regain it. |
+| `max_flight_plan_legs` falls to 0 | The stored plan holds, and a new one gets `LIMIT_EXCEEDED`. |
+
 ## Limits that a studio may not expect
 
 - The operator could not rename a module, or withdraw a mispriced vendor offer from players behind the station's newest version.

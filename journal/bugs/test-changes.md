@@ -643,3 +643,15 @@ The same reader also read these later changes. The checker's new rules for suspe
 | The finder in `test_flight_plans.py` starts beside the probe's owner. | Equal. It fixes the finder's start, which the warps need, and no assertion changed. |
 | `test_metrics_count_waits_and_refusals` waits for the refusal's counter. | Equal. The exact counts are still asserted, and a counter that never appears times out. |
 | The read-back waits for an idle universe before its final status. | Looser only for a message that is delivered within 30 s. A stuck one is still reported. |
+
+## Suspended offers and refusals of authority
+
+Listed by their author; nobody else has read them yet.
+
+| change | intent |
+|---|---|
+| The service exemption lasts only while the role may be held, and `DOCKED` for a `Remove` needs another player's module. | Stricter. They close the two gaps above. |
+| `UNREACHABLE` and `CRASHED` are judged. The limits for accepted states moved into `measure_step`. | Stricter, and the same tolerances. |
+| `PERMISSION_DENIED` is accepted for a purchase whose offer may be suspended, and an operator's rename may change the requested module's name. | New rules, and as strict without those requests. |
+| The simulator's operator suspends offers and renames modules. | All seeds now mean other runs. |
+| `AnswersEqualBruteForceBeforeAndAfterARestart` has four more searches, with a limit of 2. | Its bound on the count still covers the first six only. |

@@ -48,6 +48,8 @@ On a 32-core machine with a load of 45 to 65, so CPU time means more than latenc
 That is about 0.2 µs per update and replica. At full size an update costs less than half as much in all, so the share would be about 0.7%; that was not measured. A series
 expansion for short intervals was planned, and is not needed.
 
+A later profile with call graphs, of one such run with 1,128 refusals in 450,000 updates: `check_next_state` and its callees have 0.50% of 55,090 samples of the three nodes.
+
 One service account with 10,000 vessels at five updates a second, on three nodes (`subspace-game-requests --fleet-size 10000`):
 
 | run | launches | updates in 20 s | refused | p50, p99 from when an update was due | cores |
@@ -57,3 +59,4 @@ One service account with 10,000 vessels at five updates a second, on three nodes
 | the same, at a load of 35 | 254 ms | 1,000,000 | 0 | 5.9 ms, 10 ms | 0.96 |
 
 `authority --scale 0.01`, ten faults: no violation; 217,407 states checked, 3,525 refused. Its write gaps of up to 36 s mean nothing, since a bot that has jumped stays refused.
+With the checker that judges refusals: no violation; 217,440 states checked, and 3,552 refusals.

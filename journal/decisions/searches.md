@@ -44,9 +44,31 @@ The search runs the probes of the next hours against the tubes that contain the 
 
 The last run had a lower load (35), which explains part of its gain: the unchanged listings took 20 to 40% less CPU in it.
 Every page was compared with brute force, and in the first and last runs one search of each size. The last two rows miss the aim of 100 ms. Each node filters all vessels that it holds but answers for a third of them;
-a mask of slots before the filters would save that. A radius that shrinks to the nearest results so far would help wide searches.
+a mask of slots before the filters would save that.
 
 The charges are estimates from these runs: 2 ns per row, 25 ns per entry, 50 µs per probe, 0.75 µs per first test, 1.5 µs per exact test and 10 µs per version.
+
+## A shrinking radius
+
+With byte-quantized leaves, the search of 12 hours within 100 km still took 589 ms: it tested every vessel within 100 km to return ten.
+
+| option | verdict |
+|---|---|
+| A narrow search first, and the wide one if its page is not full | The narrow radius is a guess, and a sparse universe pays twice. Not built. |
+| Shrink to the `limit` nearest tubes | Wrong: a tube's vessel may be unlisted or superseded, which only its version tells. |
+| Shrink to twice as many, and repeat with the full radius unless the verified page is full and strictly inside (chosen) | The answer is the same. Both scans are charged. |
+
+Two pairs of clusters side by side, 2 million vessels, 30 requests each, at a load of 60 to 74 on 32 cores, during compactions. Cells are as above. The fixed radius of the first
+pair is a build of 15 minutes earlier; in the second pair only the radius differs, and a profiler ran for 3 s of the shrinking one.
+
+| approaches | fixed radius | shrinking |
+|---|---|---|
+| 1 h, 10 km | 22, 51; 35 and 31, 119; 40 | 39, 77; 39 and 28, 62; 29 |
+| 3 h, 10 km | 50, 90; 67 and 79, 272; 121 | 68, 184; 118 and 73, 122; 73 |
+| 12 h, 100 km | 589, 1,700; 797 and 832, 2,256; 853 | 195, 472; 250 and 379, 1,403; 391 |
+
+The short searches differ by noise. The long one takes a third to a half of the CPU, and **still misses 100 ms**. The largest item of its profile is `Conic::propagate`, for the first
+test of each entry that passes the probe of a four-minute arc, whatever the radius. A search is one job per node, so dividing its arcs among the query workers would cut its latency too.
 
 ## Privacy
 

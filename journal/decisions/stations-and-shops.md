@@ -79,8 +79,10 @@ Single runs at low priority on a saturated 32-core machine, so the latencies are
 | run | result |
 |---|---|
 | `vendor` | 46,991 purchases from 500 subspaces, 46,979 of them behind a dock; no refusal and no violation. 1.03 cores for three nodes. `command` p50 15 ms, p99 229 ms, which misses its 100 ms. |
+| `vendor` again, with suspensions built | 47,078 purchases, no refusal and no violation. `command` p99 43 ms. |
 | `test_stations.py`, 500 subspaces a day apart | After one trade in the latest, all 499 other trades get `PARADOX`, and all 2,000 purchases succeed. |
 | `game_rules --scale 0.01`, ten faults | No violation; 108 merges, 91 splits and 1,959 purchases checked. |
+| The same with the stricter checker | No violation; 101 merges, 92 splits, 1,965 purchases and 3,906 plan updates checked. |
 | The same with seed 2, twice | No violation. Its three `PERMISSION_DENIED` are true: the player does not own the vessel. They come just after a login, so a bot probably finishes the visit of its previous account. |
 | The Python SDK of 3f07c25, watching a dock, purchase, merge and split | Its view stays complete, loses the visitor when the host gains the ports, and gains the part. |
 | Simulator, seeds 1 to 160 | 159 pass, with 266 merges, 202 splits and 769 purchases checked. |

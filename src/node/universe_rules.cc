@@ -22,8 +22,7 @@ struct SettingRange {
 Status check_ranges(const v1::Settings& settings) {
   constexpr int64_t kDayMs = kDay.count();
   constexpr int64_t kMaxIntervalMs = kMaxUniverseTime.value / 2;
-#define SUBSPACE_RANGE(name, minimum, maximum) \
-  { #name, settings.name(), minimum, maximum }
+#define SUBSPACE_RANGE(name, minimum, maximum) {#name, settings.name(), minimum, maximum}
   const SettingRange ranges[] = {
       SUBSPACE_RANGE(shard_count, 1, 4096),
       SUBSPACE_RANGE(max_warp_rate, 2, 10'000'000),

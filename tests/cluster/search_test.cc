@@ -70,15 +70,17 @@ TEST_F(SearchTest, AnswersEqualBruteForceBeforeAndAfterARestart) {
       EXPECT_EQ(list_vessel_ids(player, "body_id: 4 " + filter), expected) << filter;
     }
     int approach_count = 0;
-    for (int index = 0; index < 6; ++index) {
+    for (int index = 0; index < 10; ++index) {
       v1::FindApproaches search = make_search(vessels[index].id);
+      // With a low limit, the scan shrinks its radius.
+      if (index >= 6) search.set_limit(2);
       if (index % 2 == 1) search.add_kinds(v1::VESSEL_KIND_SHIP);
       const v1::ApproachList list = player.find_approaches(search).value();
       const UniverseTime time = list.approaches().empty()
                                     ? player.get_time()
                                     : UniverseTime(list.approaches(0).vessel().time());
       EXPECT_EQ(compare_with_brute_force(vessels, search, time, list), "");
-      approach_count += list.approaches_size();
+      if (index < 6) approach_count += list.approaches_size();
     }
     EXPECT_GT(approach_count, 40);
   }
@@ -126,6 +128,19 @@ TEST_F(SearchTest, SearchingVesselFollowsItsPlanAndOthersCountUntilTheirNextLeg)
   const VesselId ship = player.launch(planned, time).value();
   EXPECT_THAT(find_vessels(player, ship), ElementsAre(target));
   EXPECT_THAT(find_vessels(player, target), IsEmpty());
+}
+
+TEST_F(SearchTest, ManyCloserUnlistedVesselsHideNoListedOne) {
+  BlockingClient& player = create_player(1);
+  const VesselId ship = player.launch(make_landed_vessel()).value();
+  BlockingClient& stranger = create_player(2);
+  for (int index = 1; index <= 60; ++index)
+    EXPECT_GRANTED(stranger.launch(make_landed_vessel(200 + index, "access <is_unlisted: true>")));
+  std::vector<VesselId> expected;
+  for (const int offset_m : {150, 5000, 9000})
+    expected.push_back(stranger.launch(make_landed_vessel(offset_m)).value());
+  run_for(1s);
+  EXPECT_EQ(find_vessels(player, ship), expected);
 }
 
 TEST_F(SearchTest, BadInputIsRefused) {

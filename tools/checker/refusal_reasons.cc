@@ -196,10 +196,12 @@ class RefusalReasons {
     return precedes_login || *stamp > request_.time_when_sent ||
            *stamp < read_.time - run_.settings.max_stamp_age_ms() ||
            can_be_moved_by_operator(run_, request_.player_id, read_.received_at) ||
-           std::ranges::any_of(player_.clock_requests, [&](const SentRequest* sent) {
-             return sent->content.has_sync() && can_precede(*sent) &&
-                    (sent->is_unknown() || sent->reply.clock().time() > *stamp);
-           });
+           std::ranges::any_of(
+               player_.clock_requests,
+               [&](const SentRequest* sent) {
+                 return sent->content.has_sync() && can_precede(*sent) &&
+                        (sent->is_unknown() || sent->reply.clock().time() > *stamp);
+               });
   }
 
   bool can_target_be_in_past() const {

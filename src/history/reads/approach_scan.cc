@@ -7,12 +7,20 @@ namespace {
 
 // One probe covers it in any orbit of a planet.
 constexpr Milliseconds kArcDuration = 4min;
+// A shrinking radius keeps this many candidates for each entry of the page.
+constexpr size_t kCandidatesPerEntry = 2;
+// Vessels at one position must be strictly inside it.
+constexpr double kMinShrunkRadiusM = 100;
 
 }  // namespace
 
-ApproachScan::ApproachScan(const SolarSystem& system, ApproachQuery query)
-    : system_(system), query_(std::move(query)) {
+ApproachScan::ApproachScan(const SolarSystem& system, ApproachQuery query, Radius radius)
+    : system_(system),
+      query_(std::move(query)),
+      radius_m_(query_.max_distance_m),
+      shrink_size_(radius == Radius::kFixed ? SIZE_MAX : kCandidatesPerEntry * query_.limit) {
   for (const Tube& tube : query_.tubes) {
+    tubes_.emplace_back(system, tube);
     const BodyId body = tube.reference.body;
     if (std::ranges::none_of(body_tubes,
                              [&](const Tube& other) { return other.reference.body == body; }))
@@ -20,16 +28,32 @@ ApproachScan::ApproachScan(const SolarSystem& system, ApproachQuery query)
     for (UniverseTime start = tube.interval.start; start < tube.interval.end;
          start = start + kArcDuration) {
       const TimeInterval interval{start, std::min(start + kArcDuration, tube.interval.end)};
-      arcs_.push_back(
-          {tubes_.size(), interval,
-           make_probes(PreparedTube(system, {tube.reference, query_.max_distance_m, interval}))});
-      Arc& arc = arcs_.back();
+      Arc& arc = arcs_.emplace_back(Arc{tubes_.size() - 1, interval});
+      update_probes(arc);
       arc.middle_time = start + (interval.end - start) / 2;
       arc.middle_state = propagate_without_thrust(system, tube.reference, arc.middle_time);
       cost += kProbeCost * std::ssize(arc.probes);
     }
-    tubes_.emplace_back(system, tube);
   }
+}
+
+void ApproachScan::update_probes(Arc& arc) const {
+  if (radius_m_ > arc.probe_radius_m / 2) return;
+  const Motion& reference = tubes_[arc.tube_index].get_tube().reference;
+  arc.probes = make_probes(PreparedTube(system_, {reference, radius_m_, arc.interval}));
+  arc.probe_radius_m = radius_m_;
+}
+
+void ApproachScan::shrink_radius() {
+  std::vector<double> distances_m;
+  distances_m.reserve(min_distances_m_.size());
+  for (const auto& [vessel, distance_m] : min_distances_m_) distances_m.push_back(distance_m);
+  const auto last_kept =
+      distances_m.begin() + static_cast<ptrdiff_t>(kCandidatesPerEntry * query_.limit - 1);
+  std::ranges::nth_element(distances_m, last_kept);
+  radius_m_ = std::min(radius_m_, std::max(*last_kept, kMinShrunkRadiusM));
+  erase_if(min_distances_m_, [&](const auto& entry) { return entry.second > radius_m_; });
+  shrink_size_ = min_distances_m_.size() * 3 / 2;
 }
 
 bool ApproachScan::may_select(const IndexEntry& entry, BodyId body) const {
@@ -47,11 +71,12 @@ void ApproachScan::search_source(const CandidateSource& source,
       cost += kIndexEntryCost * std::ssize(entries);
       for (const IndexEntry* entry : entries) {
         if (entry->tube.radius_m > 0 && may_select(*entry, body) && is_eligible(*entry))
-          min_distances_m_[entry->vessel] = 0;
+          fitted_vessels_.insert(entry->vessel);
       }
     });
-    for (const Arc& arc : arcs_) {
+    for (Arc& arc : arcs_) {
       if (tubes_[arc.tube_index].get_body().id != body) continue;
+      update_probes(arc);
       const auto test_entries = [&](const EntryPointers& entries) {
         cost += kIndexEntryCost * std::ssize(entries);
         for (const IndexEntry* entry : entries) {
@@ -90,7 +115,7 @@ bool ApproachScan::may_approach(const Arc& arc, const PreparedTube& other) const
   const double time_s =
       speed_squared > 0 ? std::clamp(-dot(offset, velocity) / speed_squared, -half_s, half_s) : 0;
   return norm(offset + velocity * time_s) - tide / 2 * max_distance_m <=
-         query_.max_distance_m + kContactToleranceM;
+         radius_m_ + kContactToleranceM;
 }
 
 void ApproachScan::test_entry(const IndexEntry& entry, const Arc& arc,
@@ -108,18 +133,27 @@ void ApproachScan::test_entry(const IndexEntry& entry, const Arc& arc,
       arc.interval.start,
       std::min(arc.interval.end, predict_trajectory_end(system_, reference).time)};
   const double distance_m = find_closest_approach(own, other, interval).distance_m;
-  if (distance_m > query_.max_distance_m) return;
+  if (distance_m > radius_m_) return;
   double& min_distance_m = min_distances_m_.try_emplace(entry.vessel, distance_m).first->second;
   min_distance_m = std::min(min_distance_m, distance_m);
+  if (min_distances_m_.size() >= shrink_size_) shrink_radius();
 }
 
 std::vector<ApproachScan::Candidate> ApproachScan::list_candidates() const {
   std::vector<Candidate> candidates;
-  candidates.reserve(min_distances_m_.size());
-  for (const auto& [vessel, distance_m] : min_distances_m_)
-    candidates.push_back({distance_m, vessel});
+  candidates.reserve(fitted_vessels_.size() + min_distances_m_.size());
+  for (const VesselId vessel : fitted_vessels_) candidates.push_back({0, vessel});
+  for (const auto& [vessel, distance_m] : min_distances_m_) {
+    if (!fitted_vessels_.contains(vessel)) candidates.push_back({distance_m, vessel});
+  }
   std::ranges::sort(candidates);
   return candidates;
+}
+
+bool ApproachScan::covers_page(const ApproachPage& page) const {
+  return radius_m_ == query_.max_distance_m ||
+         (page.entries.size() == query_.limit &&
+          page.entries.back().approach.distance_m < radius_m_);
 }
 
 ClosestApproach ApproachScan::find_approach(const Version& version) const {

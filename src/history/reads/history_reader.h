@@ -152,6 +152,7 @@ class HistoryReader {
                 Callback<void(Status)> on_done);
   void list_filtered_vessels(const ListingQuery& query, std::vector<ShardId> shards,
                              ResultCallback<ListingPage> on_done);
+  void scan_approaches(std::shared_ptr<ApproachSearch> search);
   void verify_approaches(std::shared_ptr<ApproachSearch> search);
   // `candidates` are sorted and distinct.
   void verify_listing(const ListingQuery& query, const ListingCandidates& candidates,

@@ -43,6 +43,7 @@ struct HistoryReader::ApproachSearch {
   }
 
   std::shared_ptr<ApproachScan> scan;
+  std::vector<ShardId> shards;
   ResultCallback<ApproachPage> on_done;
   std::vector<ApproachScan::Candidate> candidates;
   size_t verified_count = 0;
@@ -85,11 +86,15 @@ void HistoryReader::list_filtered_vessels(const ListingQuery& query, std::vector
 
 void HistoryReader::find_approaches(ApproachQuery query, std::vector<ShardId> shards,
                                     ResultCallback<ApproachPage> on_done) {
-  const auto search = std::make_shared<ApproachSearch>(
-      std::make_shared<ApproachScan>(system_, std::move(query)), std::move(on_done));
-  run_scan(search->scan, std::move(shards), [this, search](const Status& status) {
+  scan_approaches(std::make_shared<ApproachSearch>(
+      std::make_shared<ApproachScan>(system_, std::move(query), ApproachScan::Radius::kShrinking),
+      std::move(shards), std::move(on_done)));
+}
+
+void HistoryReader::scan_approaches(std::shared_ptr<ApproachSearch> search) {
+  run_scan(search->scan, search->shards, [this, search](const Status& status) {
     if (!status.ok()) return search->on_done(status);
-    search->page.search_cost = search->scan->cost;
+    search->page.search_cost += search->scan->cost;
     scope_.run_in_background(
         BackgroundQueue::kBulkRead, [scan = search->scan] { return scan->list_candidates(); },
         [this, search](std::vector<ApproachScan::Candidate> candidates) {
@@ -100,8 +105,14 @@ void HistoryReader::find_approaches(ApproachQuery query, std::vector<ShardId> sh
 }
 
 void HistoryReader::verify_approaches(std::shared_ptr<ApproachSearch> search) {
-  if (search->is_complete()) return search->on_done(std::move(search->page));
   const ApproachQuery& query = search->scan->get_query();
+  if (search->is_complete()) {
+    if (search->scan->covers_page(search->page)) return search->on_done(std::move(search->page));
+    search->scan = std::make_shared<ApproachScan>(system_, query, ApproachScan::Radius::kFixed);
+    search->verified_count = 0;
+    search->page.entries.clear();
+    return scan_approaches(std::move(search));
+  }
   const size_t batch_size = std::clamp(search->verified_count + query.limit, kMinApproachBatchSize,
                                        kMaxApproachBatchSize);
   std::vector<VersionQuery> queries;
