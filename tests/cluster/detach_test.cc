@@ -39,6 +39,26 @@ TEST_F(DetachTest, GuestLeavesFromBeyondTheLeadLimit) {
   EXPECT_GRANTED(friend_.dock(shuttle, station_));
 }
 
+TEST_F(DetachTest, StampIsNeverInTheLastMillisecondOfAWarp) {
+  EXPECT_GRANTED(friend_.release_control(station_));
+  int accepted_count = 0;
+  // At rate 2, the last millisecond of a warp of odd length advances the time by only 1 ms.
+  for (int index = 0; index < 300; ++index) {
+    const UniverseTime stop_time = guest_.get_time() + 1s + Milliseconds(index % 2);
+    const v1::ClockResult grant = guest_.warp(2, stop_time).value();
+    const int64_t start_time = std::max(grant.time(), grant.clock().start_time());
+    const Milliseconds remaining(start_time - grant.time() + (stop_time.value - start_time) / 2);
+    guest_.run_for(remaining - Milliseconds(index / 15));
+    const bool is_accepted = guest_.detach(ship_).ok();
+    guest_.run_for(200ms);
+    if (!is_accepted) continue;
+    ++accepted_count;
+    EXPECT_GE(read_head(ship_).stamp(), stop_time.value) << index;
+    EXPECT_GRANTED(guest_.dock(ship_, station_));
+  }
+  EXPECT_GT(accepted_count, 0);
+}
+
 TEST_F(DetachTest, VisitorContinuesFromTheHostsPresentAndNotFromItsFuture) {
   EXPECT_GRANTED(friend_.update(station_, make_landed_state(100)));
   EXPECT_GRANTED(friend_.warp_to(get_day_start(1)));

@@ -75,7 +75,7 @@ void HostReader::finish_read(VesselRead read, UniverseTime time, const v1::Reply
       if (!reply.has_vessel() || host != VesselId()) reading.station.reset();
       break;
   }
-  link_.submit_host_reading(read.request_id, reading);
+  link_.submit_host_reading(read.request_id, read.is_time_in_warp ? HostReading() : reading);
   --unanswered_count_;
 }
 
@@ -104,7 +104,10 @@ void HostReader::start_reads(ShardId shard) {
     // does not, and the entry that carries the reading is no earlier than it.
     const ClusterTime now = context_.clock.get_time();
     const Clock& clock = link_.get_clock();
-    if (!read.reading.time) read.reading.subspace = clock.get_subspace(now);
+    if (!read.reading.time) {
+      read.reading.subspace = clock.get_subspace(now);
+      read.is_time_in_warp = clock.is_warping(now);
+    }
     const UniverseTime time = read.reading.time.value_or(clock.get_time(now));
     const VesselId vessel = read.vessel;
     auto on_reply = [this, shard, time, permit = permit,

@@ -31,6 +31,8 @@ class HostReader {
     uint32_t offer_id;
     // The results so far. Once it has a time, the other steps read at that time.
     HostReading reading;
+    // The shard cannot tell: a warp's last millisecond may be in the subspace in which it ends.
+    bool is_time_in_warp = false;
   };
 
   void add_read(VesselRead read);
