@@ -6,4 +6,4 @@
 But a warp's last millisecond advances the time by only 1 ms if that is what remains. A read in it has the final subspace, and the shard decides after the warp.
 
 **Fix.** The gateway submits a failed reading if its time lies in a warp, so the write gets `WARPING` or `UNAVAILABLE`, as for any other read during a warp. No rule of the shard changes.
-The test is `StampIsNeverInTheLastMillisecondOfAWarp`.
+The test is `StampIsNeverInTheLastMillisecondOfAWarp`; without the fix, 3 of its 300 detaches have such a stamp.

@@ -67,6 +67,7 @@ pair is a build of 15 minutes earlier; in the second pair only the radius differ
 | 3 h, 10 km | 50, 90; 67 and 79, 272; 121 | 68, 184; 118 and 73, 122; 73 |
 | 12 h, 100 km | 589, 1,700; 797 and 832, 2,256; 853 | 195, 472; 250 and 379, 1,403; 391 |
 
+In the first pair, two shrinking searches of each size were compared with brute force, and equal it.
 The short searches differ by noise. The long one takes a third to a half of the CPU, and **still misses 100 ms**. The largest item of its profile is `Conic::propagate`, for the first
 test of each entry that passes the probe of a four-minute arc, whatever the radius. A search is one job per node, so dividing its arcs among the query workers would cut its latency too.
 

@@ -89,4 +89,6 @@ Single runs at low priority on a saturated 32-core machine, so the latencies are
 | Seeds 201 to 440, with authority and searches in the workload | All pass, with 375 merges, 268 splits and 1,046 purchases checked. |
 | Seed 111 | Fails liveness: a landing took 1.06 s. With `max_view_size` 3 its scene's member limit doubled from 6 to 48, in four queries one after another. No new request is involved, but a split adds a vessel at the same position. |
 | Planted bugs `merge_doubles_cargo` and `purchase_reads_the_future`, together | `conservation` in 10 and `no-future` in 3 of 20 seeds. |
+| Planted bugs `refuse_reachable_state` and `sell_suspended_offer`, together | `true-refusal` in 6 and `write-rules` in 5 of 60 seeds. |
+| Seeds 1 to 320, with suspensions and renamed modules | All pass but seed 130, which found [a stamp inside a warp](../bugs/read-in-the-last-millisecond-of-a-warp.md), and passes with its fix. |
 | `ViewKeepsAVesselWhileItsLegStarts` | The previous checker accepts its faulty history; this one reports it. |
