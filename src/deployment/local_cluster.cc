@@ -214,21 +214,12 @@ std::vector<std::string> LocalCluster::make_loop_overrides(NodeId node) const {
   const size_t cpu_count =
       cpus.empty() ? std::min(available_count, kMaxSharedCpusPerNode * is_gateway_only.size())
                    : cpus.size();
-  const std::vector<LoopLayout> layouts = divide_loops(cpu_count, is_gateway_only);
-  const LoopLayout& layout = layouts[node_index];
-  std::vector<std::string> overrides;
-  // A small cluster may share the machine with others, which would all choose the same CPUs.
-  if (!cpus.empty() || layout == LoopLayout()) {
-    size_t cpu_index = 0;
-    for (size_t index = 0; index < node_index; ++index)
-      cpu_index += count_busy_loops(layouts[index], is_gateway_only[index]);
-    overrides.push_back(fmt::format("loop_cpu_index={}", cpu_index));
-  }
-  // The programs of earlier releases, which benchmarks start too, refuse the other keys.
-  if (layout == LoopLayout()) return overrides;
-  overrides.push_back(fmt::format("scene_loop_count={}", layout.scene_loop_count));
-  overrides.push_back(fmt::format("gateway_loop_count={}", layout.gateway_loop_count));
-  return overrides;
+  const LoopLayout layout = divide_loops(cpu_count, is_gateway_only)[node_index];
+  // Earlier releases, which benchmarks start too, know only this key.
+  if (layout == LoopLayout()) return {fmt::format("loop_cpu_index={}", node_index)};
+  // A bound loop would wait for any process on its CPU. See journal/decisions/loop-stalls.md.
+  return {fmt::format("scene_loop_count={}", layout.scene_loop_count),
+          fmt::format("gateway_loop_count={}", layout.gateway_loop_count)};
 }
 
 std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {

@@ -51,11 +51,6 @@ std::vector<LoopLayout> divide_loops(size_t cpu_count, const std::vector<bool>& 
   return layouts;
 }
 
-size_t count_busy_loops(const LoopLayout& layout, bool is_gateway_only) {
-  if (is_gateway_only) return std::max<size_t>(layout.gateway_loop_count, 1);
-  return 1 + layout.scene_loop_count + layout.gateway_loop_count;
-}
-
 size_t apply_cpu_quota(size_t cpu_count, const std::string& root) {
   std::ifstream memberships(root + "proc/self/cgroup");
   // Each line is "id:controllers:path". Version 2 lists no controllers.

@@ -21,8 +21,6 @@ inline constexpr size_t kMaxGatewayLoopCount = 128;
 LoopLayout choose_loop_layout(size_t cpu_count, bool is_gateway_only);
 // For nodes that share `cpu_count` CPUs, in the order of `is_gateway_only`.
 std::vector<LoopLayout> divide_loops(size_t cpu_count, const std::vector<bool>& is_gateway_only);
-// The loops that should each have a CPU. A main loop that only relays messages needs none.
-size_t count_busy_loops(const LoopLayout& layout, bool is_gateway_only);
 
 // `cpu_count`, or fewer if this process's control groups have a CPU quota. `root` replaces "/".
 size_t apply_cpu_quota(size_t cpu_count, const std::string& root = "/");

@@ -18,7 +18,9 @@ TEST(LoopLayoutTest, NoNodeHasMoreBusyLoopsThanCpus) {
   for (size_t cpu_count = 1; cpu_count <= 1024; ++cpu_count) {
     for (const bool is_gateway_only : {false, true}) {
       const LoopLayout layout = choose_loop_layout(cpu_count, is_gateway_only);
-      EXPECT_LE(count_busy_loops(layout, is_gateway_only), cpu_count);
+      // A main loop that only relays messages needs no CPU of its own.
+      EXPECT_LE((is_gateway_only ? 0 : 1) + layout.scene_loop_count + layout.gateway_loop_count,
+                cpu_count);
       EXPECT_EQ(layout.gateway_loop_count > 0, cpu_count > 1);
       EXPECT_EQ(layout.scene_loop_count > 0, cpu_count > 2 && !is_gateway_only);
       EXPECT_LE(layout.gateway_loop_count, kMaxGatewayLoopCount);
