@@ -38,3 +38,9 @@ Runs beside compilers were useless for waits: the loops were preempted, the view
 - **Fetching only the versions at tick times for far vessels.** It would cut the replay's traffic by four, but a table would have to plan its ticks, and the data node would decode the same chunks.
 - **A cache of detail chunks.** A look-up in the store is 20 of the 35 µs that a vessel's read takes.
 - **Tighter tubes for crowds**, which would remove the cause, at the cost of more index entries for every burn.
+
+## Result
+
+**The target is still missed.** With all these changes and profile guidance, the sleepers' p99 in the last two windows was 901 and 1,704 ms in one run, and 885 and 868 in the next. Before them it was 4,325 and 459 on the same
+host, without profile guidance. So the first landings are faster, and the later tail is **no better, and perhaps worse**. A second with late landings now mostly has one. We suspect the landings that open a new scene, whose
+search now ends with all 5,000 members, but have not traced that at full size.

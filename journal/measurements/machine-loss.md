@@ -39,3 +39,40 @@ The whole scenario at full size, on 21 + 11 CPUs, without profile guidance. All 
 | 2e6b3dcc, with the kept scenes | AMD | 10.8; 13.1 | **3.0 s, 6.8 s** | **98, 2,359, 836** | 2% | Nine waits missed, two of them before the storm. The bots lagged 100 ms while 60% busy, so the host was slow and uneven. |
 
 The same load takes 7.6 to 10.8 cores on these hosts, and the outcome follows that.
+
+## Checked runs with profile guidance
+
+Commit 8b858dc9 on the Intel machine above, the fastest of these hosts, with nothing else of ours running. One run each, on 21 + 11 CPUs. The benchmark accepted both, and the checker found **no violation** in 397 and 386 million deliveries.
+
+| loops | cores | GiB | bots' cores, p99 lag | write gap, view gap | the same after the return | degraded outside the fault | waits missed, worst window |
+|---|---|---|---|---|---|---|---|
+| bound | 8.34 | 16.9 | 5.3, 1.5 ms | 0.51 s, 3.4 s | 0.23 s, 1.8 s | 0.012% | p99 of `update_ack` 52 ms, `update_delivery` 109, `chat` 104, `landing` 1,442 |
+| [unbound](../decisions/loop-stalls.md#unbound-loops) | 8.48 | 16.9 | 5.3, 1.4 ms | 0.54 s, 3.4 s | 0.22 s, 1.6 s | 0.073% | p99 of `landing` 836 ms; p99.9 of `update_ack` 139 ms |
+
+The second run's two misses:
+
+- **`landing`, in the last window only.** They are the [sleepers'](../decisions/replays-of-crowds.md#result). No other cohort's p99 exceeded 130 ms in any window.
+- **One stall, 9 s into the run,** made 18% of that second's acknowledgements late. It was not traced.
+
+Only the storm's crowd was degraded. The report does not say whether all of that fell within the machine's absence.
+
+| threads of the bound run | count | cores | computing | kernel | disk | runnable | busy: median, p90, worst node |
+|---|---|---|---|---|---|---|---|
+| gateway loops of gateway-only nodes | 12 | 3.97 | 24% | 10% | 0% | 1% | 35, 39, 39% |
+| main loops of data nodes | 3 | 1.10 | 28% | 10% | 0% | 3% | 41, 42, 42% |
+| gateway loops of data nodes | 3 | 0.98 | 24% | 10% | 0% | 1% | 37, 37, 37% |
+| scene loops | 3 | 0.81 | 26% | 2% | 0% | 2% | 27, 36, 36% |
+| `store` | 3 | 0.38 | 13% | 0% | 0% | 6% | 19, 20, 20% |
+| relays | 6 | 0.37 | 4% | 3% | 0% | 3% | 9, 11, 11% |
+| `read` | 9 | 0.30 | 3% | 0% | 0% | 2% | 3, 12, 12% |
+
+The loops mostly waited for work. No AMD host has run this build.
+
+### Other scenarios on that host
+
+Checked, with unbound loops, one run each, and no violation or degraded view.
+
+| scenario | CPUs | cores | bytes per player and second | worst window's p99, ms: `update_ack`, `update_delivery`, `landing`, `chat` | result |
+|---|---|---|---|---|---|
+| `station_crowd`, 1,024 bots per UDP socket | 21 + 11 | 6.3 | 36,315 for the arrivals, once crowded | bystanders: 16, 86, 94, 52 | Every wait met, the arrivals' too. |
+| `realistic --duration 60` | 16 + 16 | 9.4 | 1,537 | 15, 90, 100, 59 | Every wait met, `definition` at 52 ms. Compilers ran during its import. With bound loops it [missed two](../decisions/loop-stalls.md#unbound-loops) here, and [one on an AMD host](steady-cost.md). |
