@@ -77,6 +77,8 @@ inline constexpr Milliseconds kMaxIntentAge = 400ms;
 inline constexpr Milliseconds kOutageTimeout = 3s;
 // Each tick fetches the versions up to this long after the next one.
 inline constexpr Milliseconds kFetchLead = 1200ms;
+// The view at a warp's stop time is loaded up to this long before the warp ends.
+inline constexpr Milliseconds kMaxPreloadLead = 1500ms;
 // How long a gateway collects corrections.
 inline constexpr Milliseconds kGatewayCorrectionDelay = 320ms;
 static_assert(kMaxCorrectionDelay + kGatewayCorrectionDelay + kMaxLogTimeSkew + kMaxFrameDelay <=

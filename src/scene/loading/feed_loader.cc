@@ -21,6 +21,8 @@ constexpr size_t kContactsPerStep = 48;
 constexpr size_t kFetchesPerStep = 16;
 constexpr size_t kResultsPerStep = 32;
 constexpr size_t kConfirmedVesselsPerStep = 64;
+// In all other slices of large scenes, confirmations go first.
+constexpr size_t kSlicesPerRoundRobinSlice = 8;
 // 2.5 MiB.
 constexpr size_t kMaxPendingFetchCount = 65'536;
 // About 200 MiB on a node. Beyond it, new scenes shrink to the size of an ordinary one.
@@ -130,6 +132,12 @@ void FeedLoader::run_slice(Backlog& backlog) {
                                         &FeedLoader::run_fetch_step, &FeedLoader::run_result_step,
                                         &FeedLoader::run_confirmation_step};
   const TimeSlice slice(context_.loop);
+  // A confirmation ends a landing, and its many steps would each wait for a step of slow fetches.
+  if (&backlog == &large_backlog_ && ++large_slice_count_ % kSlicesPerRoundRobinSlice != 0) {
+    while (run_confirmation_step(backlog)) {
+      if (slice.has_expired()) return schedule_slice(backlog);
+    }
+  }
   for (size_t idle_count = 0; idle_count < kSteps.size();) {
     const bool has_worked = (this->*kSteps[backlog.next_step_index++ % kSteps.size()])(backlog);
     if (has_worked && slice.has_expired()) return schedule_slice(backlog);
@@ -240,7 +248,6 @@ bool FeedLoader::run_result_step(Backlog& /*backlog*/) {
 }
 
 bool FeedLoader::run_confirmation_step(Backlog& backlog) {
-  if (!output_.has_credit(Lane::kLoads)) return false;
   ServedSubscription* subscription = dequeue_subscription(backlog.confirmations);
   if (subscription == nullptr) return false;
   if (!std::holds_alternative<Confirming>(subscription->state)) {
@@ -256,17 +263,20 @@ bool FeedLoader::run_confirmation_step(Backlog& backlog) {
   unmatched.resize(unmatched.size() - match_count);
 
   const std::span<const VesselId> members = subscription->members;
+  const size_t start_index = index;
   if (unmatched.empty()) {
     if (!members_.has_unsent_writes()) index = members.size();
     const size_t end = std::min(index + kConfirmedVesselsPerStep, members.size());
     members_.prefetch_members(members.subspan(index, end - index));
-    while (index < end && output_.has_credit(Lane::kLoads))
+    while (index < end &&
+           (output_.has_credit(Lane::kLoads) || !members_.has_unsent_writes(members[index])))
       members_.send_unsent_writes(members[index++]);
   }
 
   if (!unmatched.empty() || index < members.size()) {
+    const bool has_worked = match_count > 0 || index > start_index;
     enqueue_subscription(&Backlog::confirmations, *subscription);
-    return true;
+    return has_worked;
   }
   output_.get_update().add_confirmed_subscription_ids(subscription->id);
   output_.get_update().add_confirmed_barrier_ids(barrier_id);

@@ -76,6 +76,7 @@ class FeedLoader {
   Backlog small_backlog_;
   Backlog large_backlog_;
   SceneResumption resumption_;
+  size_t large_slice_count_ = 0;
   bool is_started_ = false;
   int stalled_report_count_ = 0;
   TaskScope scope_;

@@ -203,6 +203,11 @@ bool MemberTable::has_unsent_writes() const {
          std::ranges::any_of(corrections_, [](const auto& vessels) { return !vessels.empty(); });
 }
 
+bool MemberTable::has_unsent_writes(VesselId vessel) const {
+  const Member& member = *find_entry(vessel);
+  return member.unsent.version || member.has_unsent_contacts();
+}
+
 void MemberTable::send_unsent_writes(VesselId vessel) {
   send_unsent_output(Lane::kLoads, vessel, *find_entry(vessel));
 }

@@ -59,8 +59,9 @@ class MemberTable {
   // `member` is this table's entry for the written vessel.
   void add_write(Member& member, AppliedWrite& write);
 
-  // These two include contacts. The second sends them ahead of their turn.
+  // These three include contacts. The last sends them ahead of their turn.
   bool has_unsent_writes() const;
+  bool has_unsent_writes(VesselId vessel) const;
   void send_unsent_writes(VesselId vessel);
   // Sends the events for which there is credit. Returns the replicas' `resolved_time` if no event
   // is left, and otherwise an earlier one that covers none of them.

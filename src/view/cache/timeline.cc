@@ -111,6 +111,13 @@ void Timeline::invalidate_head() {
   known_until = entries_.empty() ? kDistantPast : entries_.back().stamp;
 }
 
+void Timeline::retain_versions(UniverseTime start, UniverseTime end, MonotonicTime expiry) {
+  for (size_t index = std::max<size_t>(count_entries_until(start), 1) - 1;
+       index < entries_.size() && entries_[index].stamp <= end; ++index) {
+    entries_[index].expiry = std::max(entries_[index].expiry, expiry);
+  }
+}
+
 void Timeline::evict_versions(MonotonicTime now) {
   if (entries_.empty()) return;
   const uint64_t newest_sequence = entries_.back().sequence;

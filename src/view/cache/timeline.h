@@ -71,6 +71,8 @@ class Timeline {
   // Writes may have been missed.
   void invalidate_head();
 
+  // Keeps the versions that are in effect at some time from `start` to `end` until `expiry`.
+  void retain_versions(UniverseTime start, UniverseTime end, MonotonicTime expiry);
   // Drops the expired versions that nothing else refers to, but never the newest.
   void evict_versions(MonotonicTime now);
 

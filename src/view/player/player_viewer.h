@@ -106,7 +106,7 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
   void update_view(RefreshDepth depth, Milliseconds frame_interval);
   void suspend_view();
   // The scene of a warp's end is opened this long before it.
-  Milliseconds get_preload_lead() const { return previous_table_ ? 1500ms : 300ms; }
+  Milliseconds get_preload_lead() const { return previous_table_ ? lag::kMaxPreloadLead : 300ms; }
   void update_prepared_landing();
 
   OutputPlan plan_output(UniverseTime time);

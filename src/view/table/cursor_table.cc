@@ -150,10 +150,16 @@ void CursorTable::revise_row(RowIndex index) {
 
 void CursorTable::look_ahead(UniverseTime end_time) {
   look_ahead_end_ = end_time;
+  const auto indexes = list_changing_rows(end_time);
+  // Versions that another table has fetched may be about to expire. Among thousands of rows, such
+  // gaps would open faster than fetches close them.
+  std::optional<MonotonicTime> expiry;
+  if (is_large() && !indexes.empty())
+    expiry = context_.loop.get_time() + (end_time - time_) + lag::kMaxPreloadLead;
   visit_prefetched(
-      list_changing_rows(end_time),
-      [this](RowIndex index) { prefetch_object(rows_[index].vessel); },
-      [this](RowIndex index) {
+      indexes, [this](RowIndex index) { prefetch_object(rows_[index].vessel); },
+      [&](RowIndex index) {
+        if (expiry) rows_[index].vessel->timeline.retain_versions(time_, end_time, *expiry);
         fetch_ahead(rows_[index]);
         if (may_have_event(rows_[index])) add_to_event_list(index);
       });

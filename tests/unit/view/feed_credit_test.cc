@@ -147,6 +147,17 @@ TEST_F(FeedCreditTest, ConfirmationFollowsEveryEarlierWrite) {
   for (const VesselId vessel : crowd) EXPECT_TRUE(has_head(vessel));
 }
 
+TEST_F(FeedCreditTest, ConfirmationWithoutUnsentWritesNeedsNoCredit) {
+  update_crowd();
+  // Their loads use up the credit.
+  for (uint64_t id = 10; id < 50; ++id) gateway.open_scene(id, get_current_motion(crowd[0]));
+  simulation.run_for(100ms);
+  gateway.send_barrier(1, {kSmallScene, kCrowdScene});
+  simulation.run_for(100ms);
+  EXPECT_FALSE(gateway.loaded_ids.contains(49));
+  EXPECT_EQ(gateway.confirmed_ids, std::set{kSmallScene});
+}
+
 TEST_F(FeedCreditTest, ResolvedTimeWaitsForEventsAndSkippedTradesLeaveAGap) {
   const ClusterTime start_time = get_log_time();
   for (int round = 0; round < 5; ++round) {

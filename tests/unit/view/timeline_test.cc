@@ -73,5 +73,19 @@ TEST(TimelineTest, OverlappingRunsYieldExactlyTheirVersionsAndEvents) {
   }
 }
 
+TEST(TimelineTest, RetainedVersionsOutliveTheirRun) {
+  std::mt19937 random(1);
+  Timeline timeline;
+  timeline.add_run(make_history(random), kEndOfTime, MonotonicTime(1s));
+  const UniverseTime start = get_stamp(10) + 1ms;
+  timeline.retain_versions(start, get_stamp(20), MonotonicTime(3s));
+
+  timeline.evict_versions(MonotonicTime(2s));
+  EXPECT_EQ(timeline.find_gap(start, kMaxUniverseTime), get_stamp(21));
+  EXPECT_FALSE(timeline.select_version(get_stamp(9), kEndOfClusterTime).is_exact);
+  timeline.evict_versions(MonotonicTime(3s));
+  EXPECT_EQ(timeline.get_version_count(), 1);
+}
+
 }  // namespace
 }  // namespace subspace
