@@ -39,8 +39,27 @@ Runs beside compilers were useless for waits: the loops were preempted, the view
 - **A cache of detail chunks.** A look-up in the store is 20 of the 35 µs that a vessel's read takes.
 - **Tighter tubes for crowds**, which would remove the cause, at the cost of more index entries for every burn.
 
+## The tail that remained
+
+With those changes and profile guidance, the sleepers' p99 in the last two windows was 901 and 1,704 ms in one run, and 885 and 868 in the next. Before them it was 4,325 and 459 on the same
+host, without profile guidance. We suspected the landings that open a new scene. **That guess was wrong:** in a trace at full size, one of the 26 slowest landings opened a scene. The others were of two kinds.
+
+| kind | what happened | change |
+|---|---|---|
+| The view was exact at once, and its confirmation took up to 0.9 s. | A confirmation of 9,000 members has 220 steps of a few µs. Each waited for a step of fetches and one of results, of 0.3 ms each, in every feed. It also waited for credit, although it had nothing to send. | Confirmations of large scenes go first in seven slices of eight, and need credit only to send a write. |
+| Between 1 and 25 rows were missing for up to 1.3 s. | By reading: another table had fetched those versions, and they expired between this table's look-ahead and their time. New gaps opened faster than fetches closed them. | A large table's look-ahead extends the retention of the versions that it has found. |
+
 ## Result
 
-**The target is still missed.** With all these changes and profile guidance, the sleepers' p99 in the last two windows was 901 and 1,704 ms in one run, and 885 and 868 in the next. Before them it was 4,325 and 459 on the same
-host, without profile guidance. So the first landings are faster, and the later tail is **no better, and perhaps worse**. A second with late landings now mostly has one. We suspect the landings that open a new scene, whose
-search now ends with all 5,000 members, but have not traced that at full size.
+`combined_machine_loss` on a 32-core Intel machine, unchecked, without profile guidance, with the trace. One run each; the two changes were not measured apart.
+
+| | `landing`, worst window's p99 | traced landings over 250 ms, in about the last minute | the longest |
+|---|---|---|---|
+| before | **623 ms** | 33 | 1,332 ms |
+| after | 129 ms | 4 | 603 ms |
+
+The second run **missed seven other waits**, with a write gap of 7.3 s: its bots lagged by up to 3.8 s while the busiest worker was half idle. Other programs may have run on its CPU; the cause was not established.
+In the storm alone, side by side on a machine with a load of 60, the sleepers' p99 was 3,539 ms before and 918 after.
+
+That trace also showed which views are degraded. Each of the ten surviving loops degraded its crowd from 1 to 6 s after the kill. One was late for over 3 s, and so degraded 522 other views too, the last until 8 s after the kill.
+A wave of reconnections takes up to 5 s, and small views save little, so they now follow only after 5 s.

@@ -13,8 +13,9 @@ constexpr Duration kAdjustmentInterval = 250ms;
 constexpr double kMaxLateShare = 0.1;
 // A single stall of the process degrades nothing.
 constexpr int kMinOverloadedIntervalCount = 3;
-// A busy loop needs seconds to catch up after a stall, and small views save little meanwhile.
-constexpr int kMinSustainedIntervalCount = 12;
+// A busy loop needs seconds to catch up after a stall, or to take over the players of a lost
+// machine. Small views save little meanwhile.
+constexpr int kMinSustainedIntervalCount = 20;
 constexpr int kMinCalmIntervalCount = 4;
 constexpr double kMaxCalmUtilization = 0.9;
 constexpr double kSaturatedUtilization = 0.96;
