@@ -38,3 +38,6 @@ The read-back of 450,000 vessels first took 78 s, because a gateway runs only a 
 
 **Open.** Each part allocates the per-bot tables of the whole plan,
 about 0.8 GB at 600,000 players.
+
+**A silent fallback.** `merge --record` with fewer records than parts ran the sample's check, and its report looked like that of a full one. So did a merge without records. The first is now refused
+without `--sample`, and each report, summary and digest of a sample says that it is one.

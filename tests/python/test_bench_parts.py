@@ -66,6 +66,7 @@ def test_merged_report_sums_the_parts(run_directory: Path) -> None:
     merged = read_report(run_directory, "all")
     parts = [read_report(run_directory, number) for number in PART_NUMBERS]
     assert merged["violation_count"] == 0
+    assert not merged["is_sample_check"] and "is a sample" not in result.stdout
     assert merged["player_count"] == merged["peak_online_count"] == 180
     assert merged["vessel_count"] == 6000
     for wait in ("update_ack", "update_delivery", "chat"):
@@ -99,7 +100,20 @@ def test_merged_report_sums_the_checks_of_the_parts(run_directory: Path) -> None
     assert min(counts) > 0 and merged["checked"]["views"] == sum(counts)
 
 
+@pytest.mark.parametrize("arguments", [[], ["--record", "record1", "--sample"]])
+def test_merged_report_states_that_its_check_is_a_sample(
+    run_directory: Path, arguments: list[str]
+) -> None:
+    result = merge_reports(run_directory, "1.json", "2.json", *arguments)
+    assert result.returncode == 0 and "The check is a sample" in result.stdout
+    assert read_report(run_directory, "all")["is_sample_check"]
+    assert read_report(run_directory, 1)["is_sample_check"]
+    digest = subprocess.check_output([BENCH, "digest", run_directory / "all.json"], text=True)
+    assert "violations 0 in a sample" in digest
+
+
 @pytest.mark.parametrize("arguments, error", [
+    (["1.json", "2.json", "--record", "record1"], "the run has 2 parts, but --record names 1"),
     (["1.json"], "the run has 2 parts, but the reports are those of parts [1]"),
     (["1.json", "1.json"], "those of parts [1, 1]"),
     (["1.json", "scenario.toml"], "scenario.toml is not the report of a finished part"),

@@ -165,9 +165,10 @@ class Coordinator {
         })));
     cluster_.reset();
     end_stage("read_back");
+    result_.is_sample_check = plan_.part.count > 1;
     const checker::CheckOptions check_options{
         .is_record_complete = options_.addresses.empty() && !options_.is_aged,
-        .has_unrecorded_players = plan_.part.count > 1,
+        .has_unrecorded_players = result_.is_sample_check,
         .scanned_player_ids = list_touring_players(plan_)};
     fmt::print("Checking the record, {} MiB\n", measure_disk_bytes(directory) >> 20);
     SUBSPACE_ASSIGN_OR_RETURN(

@@ -17,10 +17,11 @@ double get_percent(const Json& object, const char* key) { return 100 * get_numbe
 std::string format_load(const Json& report) {
   return fmt::format(
       "{} players, {:.0f} updates/s, {:.0f} deliveries/s, {:.0f} B/player/s, {:.2g}% degraded, "
-      "violations {}\n",
+      "violations {}{}\n",
       report.at("player_count").dump(), get_number(report, "updates_per_second"),
       get_number(report, "deliveries_per_second"), get_number(report, "bytes_per_player_second"),
-      get_percent(report, "degraded_view_share"), report.at("violation_count").dump());
+      get_percent(report, "degraded_view_share"), report.at("violation_count").dump(),
+      report.value("is_sample_check", false) ? " in a sample" : "");
 }
 
 std::string format_resources(const Json& report) {

@@ -178,10 +178,14 @@ int main(int argument_count, char** arguments) {
   bench::add_part_options(command, options);
   std::vector<std::string> report_files;
   std::vector<std::string> record_directories;
+  bool is_sample = false;
   CLI::App& merge_command =
       *program.add_subcommand("merge", "Combine the reports of a run's parts");
   merge_command.add_option("reports", report_files, "JSON reports of all parts")->required();
-  merge_command.add_option("--record", record_directories, "The parts' records, to check together");
+  CLI::Option* record_option = merge_command.add_option("--record", record_directories,
+                                                        "The parts' records, to check together");
+  merge_command.add_flag("--sample", is_sample, "The records are those of only some parts")
+      ->needs(record_option);
   merge_command.add_option("--report", options.report_file, "File for the combined report");
   CLI::App& digest_command = *program.add_subcommand("digest", "Print a report's main figures");
   digest_command.add_option("report", options.report_file, "JSON report")->required();
@@ -192,8 +196,8 @@ int main(int argument_count, char** arguments) {
   if (digest_command.parsed()) {
     status = bench::print_digest(options.report_file);
   } else if (merge_command.parsed()) {
-    status = bench::publish_report(bench::merge_reports(report_files, record_directories),
-                                   options.report_file);
+    status = bench::publish_report(
+        bench::merge_reports(report_files, record_directories, is_sample), options.report_file);
   } else {
     std::signal(SIGINT, bench::handle_interrupt);
     std::signal(SIGTERM, bench::handle_interrupt);

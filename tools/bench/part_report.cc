@@ -176,7 +176,7 @@ void add_part_sections(const Scenario& scenario, const SharedState& shared, cons
 }
 
 StatusOr<Report> merge_reports(const std::vector<std::string>& report_files,
-                               const std::vector<std::string>& record_directories) {
+                               const std::vector<std::string>& record_directories, bool is_sample) {
   std::vector<PartData> parts;
   for (const std::string& file : report_files) {
     SUBSPACE_ASSIGN_OR_RETURN(parts.emplace_back(), read_data(file));
@@ -195,10 +195,17 @@ StatusOr<Report> merge_reports(const std::vector<std::string>& report_files,
       shared.get_gaps(0, index).add_observation(part.faults[index]);
   }
   RunResult result = merge_results(parts);
+  const uint32_t part_count = parts.front().summary.part_count;
+  result.is_sample_check = record_directories.empty() ? part_count > 1 : is_sample;
   if (!record_directories.empty()) {
-    const checker::CheckOptions options{
-        .is_record_complete = false,
-        .has_unrecorded_players = record_directories.size() < parts.front().summary.part_count};
+    if (!is_sample && record_directories.size() < part_count) {
+      return absl::InvalidArgumentError(
+          fmt::format("the run has {} parts, but --record names {}; add the other records, or pass "
+                      "--sample for a weaker check",
+                      part_count, record_directories.size()));
+    }
+    const checker::CheckOptions options{.is_record_complete = false,
+                                        .has_unrecorded_players = is_sample};
     SUBSPACE_ASSIGN_OR_RETURN(result.check, check_recording(record_directories, options));
   }
   Report report = make_report(scenario, parts.front().seed, shared, result);

@@ -130,6 +130,7 @@ class ReportBuilder {
     if (result_.check) {
       report["violation_count"] = result_.check->violation_count;
       report["checked"] = result_.check->counts;
+      report["is_sample_check"] = result_.is_sample_check;
       report["violations"] = Json::array();
       for (const checker::Violation& violation : result_.check->violations) {
         report["violations"].push_back(violation.to_string());

@@ -75,6 +75,8 @@ struct RunResult {
   std::vector<InjectedFault> faults;
   // Empty if the run was not checked.
   std::optional<checker::CheckResult> check;
+  // The check lacked the records of some players; see CheckOptions::has_unrecorded_players.
+  bool is_sample_check = false;
 };
 
 }  // namespace subspace::bench

@@ -116,6 +116,11 @@ std::string format_part_table(const Json& parts) {
 std::string format_check(const Json& report) {
   if (report["violation_count"].is_null()) return "The run was not checked.\n";
   std::string text;
+  if (report["is_sample_check"]) {
+    text =
+        "The check is a sample: it cannot detect that a view lacks a vessel or a write of another "
+        "part. `merge --record` with the records of all parts can.\n";
+  }
   for (const Json& violation : report["violations"])
     text += "Violation: " + violation.get<std::string>() + "\n";
   return text + fmt::format("Checked: {}\nViolations: {:.0f}\n", format_counts(report["checked"]),
