@@ -9,3 +9,6 @@ the selector lost its timers to the [cluster name](cluster-name.md).
 
 **Not in it.** A hung disk is a field beside the phase, because the node returns to the phase that it had. Whether replicas have caught up and shards are
 reachable changes with every log entry, so `replica_readiness` measures it on request. `FoundingMarker` stays: it is a fact on disk that only `cluster init` reads.
+
+**Tried on paper: both as phases.** Founding overlaps `kServing` and `kDraining`, and ends by a fact of the router, so it would be a second field with its own event, and the file's I/O would still need
+a class. Readiness would need an event for each replica's lag. Neither removes a condition from `Node::check_readiness()`, so both stay outside.

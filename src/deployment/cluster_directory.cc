@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <set>
 
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "common/check.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
+#include "deployment/node_config_file.h"
 #include "net/address.h"
 
 namespace subspace {
@@ -24,33 +23,6 @@ constexpr char kOperatorKeyName[] = "operator";
 constexpr char kOperatorKeyFile[] = "operator.key";
 constexpr char kOperatorPublicKeyFile[] = "operator.pub";
 constexpr char kConfigFile[] = "node.toml";
-
-constexpr char kCertificateKeys[] = R"(certificate_file = "node.crt"
-private_key_file = "node.key"
-)";
-
-constexpr char kConfigTemplate[] = R"(# Relative paths start at the directory of this file.
-{cluster_name}node_id = {id}
-machine = {machine}
-gateway_only = {gateway_only}
-data_directory = {data_directory}
-{loop_cpu}
-[client]
-listen = "{client_address}"
-websocket_listen = "{websocket_address}"
-{client_tls}
-[peer]
-listen = "{peer_address}"
-{peer_tls}ca_file = "ca.crt"
-
-[admin]
-listen = "{admin_address}"
-{admin_tls}
-[tokens]
-key_files = ["token.key"]
-{operator_keys})";
-
-constexpr char kOperatorKeysLine[] = "operator_key_files = [\"operator.pub\"]\n";
 
 bool has_file(const std::filesystem::path& file) {
   std::error_code ignored;
@@ -76,50 +48,6 @@ Status copy_key_file(const std::filesystem::path& source, const std::filesystem:
 
 std::string format_common_name(NodeId node) { return fmt::format("subspace node {}", node); }
 
-std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
-                          const internal::ClusterManifest& manifest, bool uses_operator_key) {
-  const bool has_client_tls = manifest.has_client_tls();
-  const std::string cluster_name =
-      manifest.cluster_name().empty()
-          ? ""
-          : fmt::format("cluster_name = {}\n", quote_toml_string(manifest.cluster_name()));
-  const std::string& url = node.admin_url();
-  const std::string loop_cpu =
-      plan.loop_cpu_index ? fmt::format("loop_cpu_index = {}\n", *plan.loop_cpu_index) : "";
-  return fmt::format(
-      kConfigTemplate, fmt::arg("cluster_name", cluster_name), fmt::arg("loop_cpu", loop_cpu),
-      fmt::arg("operator_keys", uses_operator_key ? kOperatorKeysLine : ""),
-      fmt::arg("id", node.id()), fmt::arg("machine", quote_toml_string(node.machine())),
-      fmt::arg("gateway_only", node.is_gateway_only()),
-      fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),
-      fmt::arg("client_address", node.client_address()),
-      fmt::arg("websocket_address", node.websocket_address()),
-      fmt::arg("client_tls", has_client_tls ? kCertificateKeys : ""),
-      fmt::arg("peer_address", node.peer_address()), fmt::arg("peer_tls", kCertificateKeys),
-      fmt::arg("admin_address", url.substr(url.rfind('/') + 1)),
-      fmt::arg("admin_tls", url.starts_with("https") ? kCertificateKeys : ""));
-}
-
-StatusOr<bool> set_file_key(const std::filesystem::path& file, const std::string& key,
-                            const std::string& value) {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
-  std::vector<std::string> lines = absl::StrSplit(text, '\n');
-  const std::string new_line = fmt::format("{} = {}", key, value);
-  if (std::ranges::count(lines, new_line) != 0) return false;
-  std::erase_if(lines, [&](const std::string& line) {
-    return line.starts_with(key + " =") || line.starts_with(key + '=');
-  });
-  SUBSPACE_RETURN_IF_ERROR(
-      write_text_file(file, fmt::format("{}\n{}", new_line, fmt::join(lines, "\n"))));
-  return true;
-}
-
-// The part of an address before its port, such as "[::1]:".
-std::string format_host_prefix(const std::string& host) {
-  const std::string address = format_address({host});
-  return address.substr(0, address.rfind(':') + 1);
-}
-
 void replace_host(internal::NodeManifest& node, const std::string& new_host) {
   const std::string old_prefix = format_host_prefix(get_node_host(node));
   for (std::string* address : {node.mutable_client_address(), node.mutable_websocket_address(),
@@ -128,29 +56,6 @@ void replace_host(internal::NodeManifest& node, const std::string& new_host) {
     if (offset == std::string::npos) continue;
     address->replace(offset, old_prefix.size(), format_host_prefix(new_host));
   }
-}
-
-// The configuration of `node` at `new_host`, with the data nodes of `manifest` as its seeds.
-StatusOr<std::string> rewrite_config(const internal::NodeManifest& node,
-                                     const std::string& new_host,
-                                     const internal::ClusterManifest& manifest) {
-  SUBSPACE_ASSIGN_OR_RETURN(std::string text, read_text_file(node.config_file()));
-  const int address_count = absl::StrReplaceAll(
-      {{'"' + format_host_prefix(get_node_host(node)), '"' + format_host_prefix(new_host)}}, &text);
-  if (const size_t offset = text.find("\nseeds"); offset != std::string::npos) {
-    text.erase(offset, text.find('\n', offset + 1) - offset);
-  }
-  std::vector<std::string> seeds;
-  for (const internal::NodeManifest& peer : manifest.nodes()) {
-    if (peer.id() == node.id() || peer.is_gateway_only()) continue;
-    seeds.push_back(quote_toml_string(peer.peer_address()));
-  }
-  const int table_count = absl::StrReplaceAll(
-      {{"\n[peer]", fmt::format("\n[peer]\nseeds = [{}]", fmt::join(seeds, ", "))}}, &text);
-  if (address_count > 0 && table_count == 1 && TomlReader::parse_text(text, {}).ok()) return text;
-  return absl::FailedPreconditionError(fmt::format(
-      "{} must have addresses of the host {}, a [peer] table, and any peer.seeds on one line",
-      node.config_file(), get_node_host(node)));
 }
 
 }  // namespace
@@ -289,7 +194,7 @@ Status ClusterDirectory::move_nodes(const std::map<NodeId, std::string>& new_hos
   }
   std::map<NodeId, std::string> configs;
   for (const auto& [node, host] : new_hosts) {
-    SUBSPACE_ASSIGN_OR_RETURN(configs[node], rewrite_config(get_node(node), host, moved));
+    SUBSPACE_ASSIGN_OR_RETURN(configs[node], format_moved_config(get_node(node), host, moved));
   }
   for (const auto& [node, host] : new_hosts) {
     SUBSPACE_RETURN_IF_ERROR(
@@ -303,15 +208,8 @@ Status ClusterDirectory::move_nodes(const std::map<NodeId, std::string>& new_hos
 StatusOr<std::vector<NodeId>> ClusterDirectory::add_operator_key() {
   std::map<NodeId, std::string> configs;
   for (const internal::NodeManifest& node : manifest_.nodes()) {
-    SUBSPACE_ASSIGN_OR_RETURN(std::string text, read_text_file(node.config_file()));
-    SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, TomlReader::parse_text(text, node.config_file()));
-    if (root.get_table("tokens").has_key("operator_key_files")) continue;
-    const std::string table = fmt::format("\n[tokens]\n{}", kOperatorKeysLine);
-    if (absl::StrReplaceAll({{"\n[tokens]\n", table}}, &text) != 1) {
-      return absl::FailedPreconditionError(
-          fmt::format("{} must have one line \"[tokens]\"", node.config_file()));
-    }
-    configs[NodeId(node.id())] = std::move(text);
+    SUBSPACE_ASSIGN_OR_RETURN(auto text, format_config_with_operator_key(node.config_file()));
+    if (text) configs[NodeId(node.id())] = *std::move(text);
   }
   // Nodes that all name their own operator keys would refuse a new one.
   if (configs.empty()) return std::vector<NodeId>();
@@ -336,7 +234,8 @@ Status ClusterDirectory::set_cluster_name(const std::string& name) {
         set_config_key(NodeId(node.id()), "cluster_name", quote_toml_string(name)).status());
   }
   if (const auto file = get_shared_directory() / kConfigFile; has_file(file))
-    SUBSPACE_RETURN_IF_ERROR(set_file_key(file, "cluster_name", quote_toml_string(name)).status());
+    SUBSPACE_RETURN_IF_ERROR(
+        set_config_file_key(file, "cluster_name", quote_toml_string(name)).status());
   manifest_.set_cluster_name(name);
   return record_name_use(false);
 }
@@ -348,7 +247,7 @@ Status ClusterDirectory::record_name_use(bool is_used) {
 
 StatusOr<bool> ClusterDirectory::set_config_key(NodeId node, const std::string& key,
                                                 const std::string& value) const {
-  return set_file_key(get_node(node).config_file(), key, value);
+  return set_config_file_key(get_node(node).config_file(), key, value);
 }
 
 bool ClusterDirectory::is_sole_data_node(NodeId node) const {
@@ -425,7 +324,7 @@ Status ClusterDirectory::write_node_files(const NodePlan& plan,
   SUBSPACE_RETURN_IF_ERROR(
       write_credentials(get_node_directory(id), format_common_name(id), {plan.host}));
   return write_text_file(node.config_file(),
-                         format_config(plan, node, manifest_, uses_operator_key_));
+                         format_new_config(plan, node, manifest_, uses_operator_key_));
 }
 
 Status ClusterDirectory::write_manifest() const {

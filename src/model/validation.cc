@@ -4,6 +4,7 @@
 #include <limits>
 #include <vector>
 
+#include "model/field_checks.h"
 #include "model/protocol.h"
 #include "model/vessel_update.h"
 #include "orbit/trajectory.h"
@@ -11,76 +12,7 @@
 namespace subspace {
 namespace {
 
-Refusal check_limit(const char* parameter, uint64_t value, const char* limit_name, uint64_t limit) {
-  if (value <= limit) return std::nullopt;
-  return make_error(v1::LIMIT_EXCEEDED, "{} {} exceeds {} {}", parameter, value, limit_name, limit);
-}
-
-Refusal check_range(const char* parameter, int64_t value, int64_t minimum, int64_t maximum) {
-  if (minimum <= value && value <= maximum) return std::nullopt;
-  return make_error(v1::INVALID_ARGUMENT, "{} {} is outside the range {} to {}", parameter, value,
-                    minimum, maximum);
-}
-
-Refusal check_present(const char* parameter, bool is_present) {
-  if (is_present) return std::nullopt;
-  return make_error(v1::INVALID_ARGUMENT, "{} is missing", parameter);
-}
-
-Refusal check_id(const char* parameter, uint64_t id) { return check_present(parameter, id != 0); }
-
-Refusal check_time(const char* parameter, int64_t time) {
-  return check_range(parameter, time, 0, kMaxUniverseTime.value);
-}
-
-Refusal check_subspace_id(int64_t subspace_id) {
-  return check_range("subspace_id", subspace_id, -kMaxUniverseTime.value / 2,
-                     kMaxUniverseTime.value);
-}
-
-Refusal check_lead_limit(int64_t lead_limit_ms) {
-  return check_range("lead_limit_ms", lead_limit_ms, -kMaxUniverseTime.value,
-                     kMaxUniverseTime.value / 2);
-}
-
-Refusal check_sequence(uint64_t sequence) {
-  return check_limit("sequence", sequence, "the highest sequence", kMaxSequence);
-}
-
-Refusal check_distinct(const char* parameter, std::vector<uint64_t> ids) {
-  std::sort(ids.begin(), ids.end());
-  const auto repeated = std::adjacent_find(ids.begin(), ids.end());
-  if (repeated == ids.end()) return std::nullopt;
-  return make_error(v1::INVALID_ARGUMENT, "{} {} is listed twice", parameter, *repeated);
-}
-
-template <typename PairRequest>
-Refusal check_pair(const PairRequest& request) {
-  SUBSPACE_RETURN_IF_REFUSED(check_id("visitor_id", request.visitor_id()));
-  SUBSPACE_RETURN_IF_REFUSED(check_id("host_id", request.host_id()));
-  if (request.visitor_id() != request.host_id()) return std::nullopt;
-  return make_error(v1::INVALID_ARGUMENT, "visitor_id and host_id are both {}", request.host_id());
-}
-
-v1::Settings make_unlimited_settings() {
-  v1::Settings settings;
-  const google::protobuf::Descriptor& descriptor = *v1::Settings::descriptor();
-  for (int index = 0; index < descriptor.field_count(); ++index) {
-    const google::protobuf::FieldDescriptor* field = descriptor.field(index);
-    if (field->name().starts_with("max_") &&
-        field->cpp_type() == google::protobuf::FieldDescriptor::CPPTYPE_UINT32) {
-      v1::Settings::GetReflection()->SetUInt32(&settings, field,
-                                               std::numeric_limits<uint32_t>::max());
-    }
-  }
-  return settings;
-}
-
-Refusal check_kinds(const google::protobuf::RepeatedField<int>& kinds) {
-  for (const int kind : kinds)
-    SUBSPACE_RETURN_IF_REFUSED(check_range("kind", kind, v1::VesselKind_MIN, v1::VesselKind_MAX));
-  return check_distinct("kind", {kinds.begin(), kinds.end()});
-}
+using namespace field_checks;
 
 Refusal check_bounds(const char* parameter, const v1::Bounds& bounds, double minimum,
                      double maximum) {
@@ -92,25 +24,10 @@ Refusal check_bounds(const char* parameter, const v1::Bounds& bounds, double min
                     parameter, low, high, minimum, maximum);
 }
 
-Refusal check_approach_search(const v1::FindApproaches& search) {
-  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", search.vessel_id()));
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_range("duration_ms", search.duration_ms(), 1, kMaxApproachDuration.count()));
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_range("max_distance_m", search.max_distance_m(), 1, kMaxApproachDistanceM));
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_limit("limit", search.limit(), "the protocol's limit", kMaxApproachCount));
-  return check_kinds(search.kinds());
-}
-
 size_t count_offered_goods(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
   size_t count = 0;
   for (const v1::Offer& offer : offers) count += offer.gives_size() + offer.takes_size();
   return count;
-}
-
-Refusal check_stored_name(const char* description, const std::string& name) {
-  return check_limit(description, name.size(), "the highest max_name_bytes", 1024);
 }
 
 }  // namespace
@@ -151,17 +68,18 @@ Refusal check_payload_size(const v1::Settings& settings, std::string_view payloa
                      settings.max_payload_bytes());
 }
 
-Refusal RequestValidator::check_rename(const auto& request) const {
-  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.vessel_id()));
-  return check_name("name size", request.name());
+Refusal RequestValidator::check_rename(uint64_t vessel_id, const std::string& name) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", vessel_id));
+  return check_name("name size", name);
 }
 
-Refusal RequestValidator::check_goods_removal(const auto& request) const {
-  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.vessel_id()));
-  SUBSPACE_RETURN_IF_REFUSED(check_present("goods", !request.goods().empty()));
+Refusal RequestValidator::check_goods_removal(
+    uint64_t vessel_id, const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", vessel_id));
+  SUBSPACE_RETURN_IF_REFUSED(check_present("goods", !goods.empty()));
   // A vessel may hold more goods than a lowered limit allows, and must be able to lose them.
   const uint32_t default_count = v1::Settings::default_instance().max_goods_per_vessel();
-  return check_goods(request.goods(), std::max(settings_.max_goods_per_vessel(), default_count));
+  return check_goods(goods, std::max(settings_.max_goods_per_vessel(), default_count));
 }
 
 Refusal RequestValidator::check_flight_plan(const auto& write, int64_t stamp) const {
@@ -296,9 +214,10 @@ Refusal RequestValidator::check_write(const v1::Request& request) const {
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_access().vessel_id()));
       return check_access(request.set_access().access());
     case v1::Request::kRename:
-      return check_rename(request.rename());
+      return check_rename(request.rename().vessel_id(), request.rename().name());
     case v1::Request::kDiscardCargo:
-      return check_goods_removal(request.discard_cargo());
+      return check_goods_removal(request.discard_cargo().vessel_id(),
+                                 request.discard_cargo().goods());
     case v1::Request::kTakeControl:
       return check_id("vessel_id", request.take_control().vessel_id());
     case v1::Request::kReleaseControl:
@@ -314,7 +233,7 @@ Refusal RequestValidator::check_station_write(const v1::Request& request) const 
       SUBSPACE_RETURN_IF_REFUSED(check_pair(request.merge()));
       return check_definition(request.merge().definition());
     case v1::Request::kSplit:
-      SUBSPACE_RETURN_IF_REFUSED(check_rename(request.split()));
+      SUBSPACE_RETURN_IF_REFUSED(check_rename(request.split().vessel_id(), request.split().name()));
       SUBSPACE_RETURN_IF_REFUSED(check_definition(request.split().definition()));
       SUBSPACE_RETURN_IF_REFUSED(check_payload_size(settings_, request.split().payload()));
       return check_goods(request.split().cargo());
@@ -335,119 +254,6 @@ Refusal RequestValidator::check_station_write(const v1::Request& request) const 
     default:
       return check_present("the request's kind", false);
   }
-}
-
-Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& request) const {
-  switch (request.kind_case()) {
-    case v1::OperatorRequest::kCreateAccounts:
-      return check_new_accounts(request.create_accounts());
-    case v1::OperatorRequest::kSetEvent:
-      SUBSPACE_RETURN_IF_REFUSED(check_present("name", !request.set_event().name().empty()));
-      // An event that predates a lowered max_name_bytes can still be deleted.
-      SUBSPACE_RETURN_IF_REFUSED(request.set_event().subspace_case() ==
-                                         v1::SetEvent::SUBSPACE_NOT_SET
-                                     ? check_stored_name("name size", request.set_event().name())
-                                     : check_name("name size", request.set_event().name()));
-      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
-      // Without either field, the request deletes the event.
-      SUBSPACE_RETURN_IF_REFUSED(
-          check_present("the time or subspace_id of a ceiling or reference",
-                        !(request.set_event().is_ceiling() || request.set_event().is_reference()) ||
-                            request.set_event().subspace_case() != v1::SetEvent::SUBSPACE_NOT_SET));
-      return check_subspace_id(request.set_event().subspace_id());
-    case v1::OperatorRequest::kGetAccount:
-      return check_id("player_id", request.get_account().player_id());
-    case v1::OperatorRequest::kChangeAccount:
-      return check_account_change(request.change_account());
-    case v1::OperatorRequest::kAdvanceIdleAccounts:
-      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.advance_idle_accounts().time()));
-      return check_time("min_idle_ms", request.advance_idle_accounts().min_idle_ms());
-    case v1::OperatorRequest::kExportAccount:
-      return check_id("player_id", request.export_account().player_id());
-    case v1::OperatorRequest::kEraseAccount:
-      return check_id("player_id", request.erase_account().player_id());
-    case v1::OperatorRequest::kConfigureChannel:
-      return check_channel(request.configure_channel().channel());
-    case v1::OperatorRequest::kRedactChat:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.redact_chat().sequence()));
-      return check_channel(request.redact_chat().channel());
-    case v1::OperatorRequest::kReadChat:
-      return check_chat_read(request.read_chat());
-    case v1::OperatorRequest::kListSubspaces:
-      return check_page_limit(request.list_subspaces().limit());
-    case v1::OperatorRequest::kChangeSettings:
-    case v1::OperatorRequest::kGetUniverseStatus:
-      return std::nullopt;
-    case v1::OperatorRequest::kReadEvents:
-      return check_page_limit(request.read_events().limit());
-    case v1::OperatorRequest::kAnnounce:
-      SUBSPACE_RETURN_IF_REFUSED(check_chat_text(request.announce().text()));
-      return request.announce().has_channel() ? check_channel(request.announce().channel())
-                                              : std::nullopt;
-    default:
-      return check_vessel_operation(request);
-  }
-}
-
-bool RequestValidator::is_valid_under_higher_limits(const v1::OperatorRequest& request) const {
-  const v1::Settings settings = make_unlimited_settings();
-  return !RequestValidator(settings, solar_system_).check_operator_request(request);
-}
-
-Refusal RequestValidator::check_vessel_operation(const v1::OperatorRequest& request) const {
-  switch (request.kind_case()) {
-    case v1::OperatorRequest::kCreateVessels:
-      return check_imported_vessels(request.create_vessels());
-    case v1::OperatorRequest::kGrantGoods:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.grant_goods().vessel_id()));
-      return check_goods(request.grant_goods().goods());
-    case v1::OperatorRequest::kSetLeadLimit:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_lead_limit().vessel_id()));
-      return check_lead_limit(request.set_lead_limit().lead_limit_ms());
-    case v1::OperatorRequest::kSetVendorOffers:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_vendor_offers().vessel_id()));
-      return check_offers(request.set_vendor_offers().offers());
-    case v1::OperatorRequest::kListVersions:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.list_versions().vessel_id()));
-      SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.list_versions().after_sequence()));
-      return check_page_limit(request.list_versions().limit());
-    case v1::OperatorRequest::kListVessels:
-      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.list_vessels().time()));
-      return check_listing(request.list_vessels().listing());
-    case v1::OperatorRequest::kFindApproaches:
-      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.find_approaches().time()));
-      return check_approach_search(request.find_approaches().search());
-    case v1::OperatorRequest::kRelaunch:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.relaunch().vessel_id()));
-      SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.relaunch().sequence()));
-      return check_sequence(request.relaunch().sequence());
-    case v1::OperatorRequest::kTakeGoods:
-      return check_goods_removal(request.take_goods());
-    case v1::OperatorRequest::kRenameVessel:
-      return check_rename(request.rename_vessel());
-    case v1::OperatorRequest::kRemoveVessel:
-      return check_id("vessel_id", request.remove_vessel().vessel_id());
-    case v1::OperatorRequest::kUndockVessel:
-      return check_pair(request.undock_vessel());
-    case v1::OperatorRequest::kGetVessel:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.get_vessel().vessel_id()));
-      return check_time("time", request.get_vessel().time());
-    default:
-      return check_present("the operator request's kind", false);
-  }
-}
-
-Refusal RequestValidator::check_account_change(const v1::ChangeAccount& change) const {
-  SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", change.player_id()));
-  SUBSPACE_RETURN_IF_REFUSED(check_groups(change.add_group_ids()));
-  SUBSPACE_RETURN_IF_REFUSED(check_groups(change.remove_group_ids()));
-  SUBSPACE_RETURN_IF_REFUSED(check_time("ban_duration_ms", change.ban_duration_ms()));
-  SUBSPACE_RETURN_IF_REFUSED(check_time("mute_duration_ms", change.mute_duration_ms()));
-  SUBSPACE_RETURN_IF_REFUSED(check_present("is_banned = true for ban_duration_ms",
-                                           change.ban_duration_ms() == 0 || change.is_banned()));
-  SUBSPACE_RETURN_IF_REFUSED(check_present("is_muted = true for mute_duration_ms",
-                                           change.mute_duration_ms() == 0 || change.is_muted()));
-  return check_time("advance_to_time", change.advance_to_time());
 }
 
 Refusal RequestValidator::check_chat_text(const std::string& text) const {
@@ -610,45 +416,6 @@ Refusal RequestValidator::check_chat_read(const v1::ReadChat& read) const {
   SUBSPACE_RETURN_IF_REFUSED(check_channel(read.channel()));
   SUBSPACE_RETURN_IF_REFUSED(check_sequence(read.after_sequence()));
   return check_page_limit(read.limit());
-}
-
-Refusal RequestValidator::check_groups(
-    const google::protobuf::RepeatedField<uint64_t>& group_ids) const {
-  for (const uint64_t id : group_ids) SUBSPACE_RETURN_IF_REFUSED(check_id("group_id", id));
-  return check_limit("group count", group_ids.size(), "max_groups_per_account",
-                     settings_.max_groups_per_account());
-}
-
-Refusal RequestValidator::check_new_accounts(const v1::CreateAccounts& request) const {
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_limit("account count", request.accounts_size(), "the bulk limit", kMaxBulkCount));
-  std::vector<uint64_t> ids;
-  for (const v1::NewAccount& account : request.accounts()) {
-    SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", account.player_id()));
-    SUBSPACE_RETURN_IF_REFUSED(check_time("time", account.time()));
-    SUBSPACE_RETURN_IF_REFUSED(check_subspace_id(account.subspace_id()));
-    SUBSPACE_RETURN_IF_REFUSED(check_groups(account.group_ids()));
-    ids.push_back(account.player_id());
-  }
-  return check_distinct("player_id", std::move(ids));
-}
-
-Refusal RequestValidator::check_imported_vessel(const v1::ImportedVessel& imported) const {
-  SUBSPACE_RETURN_IF_REFUSED(check_new_vessel(imported.vessel(), imported.stamp()));
-  SUBSPACE_RETURN_IF_REFUSED(check_offers(imported.vendor_offers()));
-  SUBSPACE_RETURN_IF_REFUSED(check_vendor_kind(imported.vessel().kind(), imported.vendor_offers()));
-  return check_offer_totals(settings_, imported.vessel().offers(), imported.vendor_offers());
-}
-
-Refusal RequestValidator::check_imported_vessels(const v1::CreateVessels& request) const {
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_limit("vessel count", request.vessels_size(), "the bulk limit", kMaxBulkCount));
-  for (int index = 0; index < request.vessels_size(); ++index) {
-    if (const Refusal refusal = check_imported_vessel(request.vessels(index))) {
-      return make_error(refusal->code(), "vessels[{}]: {}", index, refusal->message());
-    }
-  }
-  return std::nullopt;
 }
 
 bool is_offer_suspended(const v1::Settings& settings, VesselId station, uint32_t offer_id) {

@@ -48,8 +48,9 @@ class RequestValidator {
   Refusal check_station_write(const v1::Request& request) const;
   Refusal check_vessel_operation(const v1::OperatorRequest& request) const;
   Refusal check_account_change(const v1::ChangeAccount& change) const;
-  Refusal check_rename(const auto& request) const;
-  Refusal check_goods_removal(const auto& request) const;
+  Refusal check_rename(uint64_t vessel_id, const std::string& name) const;
+  Refusal check_goods_removal(uint64_t vessel_id,
+                              const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const;
   Refusal check_chat_text(const std::string& text) const;
   Refusal check_motion(const Motion& motion) const;
   Refusal check_state(const Motion& motion, std::string_view payload) const;

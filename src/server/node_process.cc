@@ -1,13 +1,10 @@
 #include "server/node_process.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
-#include <sys/signalfd.h>
 #include <sys/stat.h>
 
 #include <csignal>
-#include <thread>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -23,6 +20,7 @@
 #include "server/allocator.h"
 #include "server/credentials.h"
 #include "server/data_directory.h"
+#include "server/exit_timer.h"
 #include "server/host_metrics.h"
 #include "server/key_set_fetcher.h"
 #include "server/listen_addresses.h"
@@ -37,9 +35,6 @@ namespace {
 constexpr size_t kReservedDescriptors = 3584;
 // Some libraries abort if they get no descriptor while the process starts.
 constexpr size_t kMinDescriptorLimit = 64;
-constexpr Duration kShutdownTimeout = 19s;
-constexpr Duration kExitTimeout = kShutdownTimeout + 600ms;
-constexpr Duration kExitLogTimeout = 100ms;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 1min;
@@ -105,34 +100,6 @@ void check_descriptor_limit(const NodeConfig& config, const LoopLayout& layout) 
         "the descriptor limit {} is too low for client.max_connections {} on each of {} loops",
         limit.rlim_cur, config.node.gateway.max_connections, gateway_loop_count);
   }
-}
-
-// Destructors wait for background work, which never ends on a hung disk. Exiting without them
-// equals a crash.
-void exit_after_timeout() {
-  std::this_thread::sleep_for(kExitTimeout);
-  log_error("exiting although disk work has not finished within {} ms", kExitTimeout / 1ms);
-  std::this_thread::sleep_for(kExitLogTimeout);
-  std::_Exit(EXIT_FAILURE);
-}
-
-void start_exit_timer() { std::thread(exit_after_timeout).detach(); }
-
-// A signal stays pending while the loop's thread blocks, at startup or in a log write. This thread
-// does not consume it, and a loop that does starts the timer itself. All handled signals must
-// already be blocked.
-Status start_exit_timer_on_signal() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pollfd watch{.fd = ::signalfd(-1, &signals, SFD_CLOEXEC), .events = POLLIN, .revents = 0};
-  if (watch.fd < 0) return absl::ErrnoToStatus(errno, "signalfd");
-  std::thread([watch]() mutable {
-    while (watch.revents == 0) ::poll(&watch, 1, -1);
-    exit_after_timeout();
-  }).detach();
-  return absl::OkStatus();
 }
 
 class NodeProcess final : private DescriptorHandler {

@@ -15,8 +15,6 @@ class Pilot {
   const Site& get_site() const { return flight_.get_site(); }
   v1::Focus get_focus() const;
   const Motion& get_focus_motion() const;
-  // True from the request for a warp or sync until its landing.
-  bool is_changing_clock() const { return is_changing_clock_; }
 
   // The scheduled time of the unanswered sync, or kNever.
   MonotonicTime get_sync_time() const { return sync_time_; }
