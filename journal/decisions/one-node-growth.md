@@ -28,3 +28,11 @@ If the fork had reached a higher topology version, the peers adopted it instead 
 **Considered again, for orchestrators.** 3f07c25 documented this growth, so its refusal is a break, with the upgrade step in the changelog. One more option was weighed: allow `add` once the node's
 configuration says that it must never serve alone. That moves the evidence out of the data directory, but an image of the whole machine brings the old configuration back with the old disk, and then serves
 outdated data. It would not pass the two reproductions either, which change no configuration. The refusal stays.
+
+**Considered a third time: an explicit step that enables growth.** The step would make the disk refuse unattended sole starts, and `add` would require it. That protects every copy from after the step,
+and none from before it: such a copy is byte for byte a disk that must restart unattended. Both reproductions copy the disk before any step, restart it unattended, and then run a plain `add`. A marker beside
+`node.toml` would pass them, because they replace only the data directory. It is unsafe for an image of the machine, so it was not built.
+
+`test_disk_from_before_the_growth_loses_no_write` now runs their steps on the growth that exists: copy, unattended restart, growth by restore, a warp and a launch, and the copy started before its peers.
+The node exits on the old data directory, whose `cluster_name` differs, and after the remedy no launch is missing and no time has decreased. With the old `node.toml` too, it runs the earlier cluster
+under the earlier epoch, and the others refuse its link. The guarantees hold within an epoch, so that is the same as starting any cluster that a restore has replaced; the manual says so.
