@@ -101,13 +101,13 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=0.1)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    with deploy_nodes(arguments) as source:
+    with deploy_nodes(arguments, Deployment) as source:
         source.run_command("cluster", "init")
         back_up_under_load(source, arguments.scale, arguments.seed)
         original = read_events(source, list_station_ids(source))
         source.kill_nodes(source.list_running_nodes())
         manifest = json.loads((source.directory / "backup/backup.json").read_text())
-        with deploy_nodes(arguments) as copy:
+        with deploy_nodes(arguments, Deployment) as copy:
             with time_step("restore"):
                 copy.run_command("backup", "restore", source.directory / "backup")
             wait_until(lambda: copy.fetch_json("/v1/history")["universe"]["intent_count"] == "0")

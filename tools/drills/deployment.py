@@ -9,7 +9,7 @@ import tempfile
 import time
 import urllib.request
 from pathlib import Path
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterator, TypeVar
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[2] / "scenarios"
 Json = dict[str, Any]
@@ -137,9 +137,13 @@ class Deployment:
             "--ca", self.manifest["ca_certificate_file"], *options]))
 
 
+DeploymentKind = TypeVar("DeploymentKind", bound=Deployment)
+
+
 @contextlib.contextmanager
-def deploy_nodes(arguments: argparse.Namespace,
-                 kind: type[Deployment] = Deployment) -> Iterator[Deployment]:
+def deploy_nodes(
+    arguments: argparse.Namespace, kind: type[DeploymentKind]
+) -> Iterator[DeploymentKind]:
     """Starts the nodes of three machines, which are in no cluster yet."""
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         deployment = kind(arguments, Path(directory))

@@ -61,7 +61,7 @@ def main() -> None:
     parser.add_argument("--vessel-count", type=int, default=2_000_000)
     parser.add_argument("--write-seconds", type=int, default=120)
     arguments = parser.parse_args()
-    with deploy_nodes(arguments) as cluster:
+    with deploy_nodes(arguments, Deployment) as cluster:
         fill_cluster(cluster, arguments.vessel_count, arguments.write_seconds)
         time_cold_start(cluster)
         time_replacement(cluster)
