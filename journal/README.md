@@ -24,7 +24,6 @@
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
 | [loop-stalls](decisions/loop-stalls.md) | What stalls the loops in `combined_machine_loss` |
-| [python-on-the-core](decisions/python-on-the-core.md) | Prototypes of a Python SDK on the core, and what the move needs |
 | [python-on-the-core](decisions/python-on-the-core.md) | The Python SDK on the core, and zstd in the core |
 | [client-failover](decisions/client-failover.md) | Client failover |
 | [client-transport](decisions/client-transport.md) | The transport to clients |
