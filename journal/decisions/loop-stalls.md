@@ -43,3 +43,11 @@ Local nodes with several loops are now unbound, within their machine's share of 
 which we dismissed as 0.04% of the loops' time: a stall also delays every request that needs that loop's shard or relay.
 
 **Every earlier figure of the benchmark had bound loops,** including those of `steady` and of the slow machines.
+
+## Writeback of other programs' files
+
+A later probe of unbound loops found 63 log syncs of over 22 ms. The longest, of 60 to 364 ms, hit all data nodes at once, and one of them made the run miss five waits. Several came 5 s apart.
+
+We first suspected the removal of the spilled logs, on a volume that discards freed blocks. A probe refuted that: syncs took at most 4 ms while 480 MB were removed. They took 0.5 to 0.7 ms for each MB that anybody else wrote meanwhile.
+These machines keep dirty pages for 600 s, and write the expired ones every 5 s. So builds from ten minutes earlier were written during runs that had the machine to themselves; we saw 4.2 GB waiting.
+With `--server-cpus`, the benchmark now calls `sync()` before it starts the nodes. Earlier runs that followed a build may all have had such stalls.

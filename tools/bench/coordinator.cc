@@ -1,6 +1,7 @@
 #include "bench/coordinator.h"
 
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <future>
@@ -412,6 +413,8 @@ Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted
     return absl::OkStatus();
   }
   add_outage_cohorts(plan);
+  // Writeback of a recent build would delay the log syncs of nodes that are meant to run alone.
+  if (!options.server_cpus.empty()) ::sync();
   SUBSPACE_RETURN_IF_ERROR(
       complete_cpu_layout(MachineLimits::read_current(), plan.count_local_bots(), options));
   // A bad path must not cost a whole run.
