@@ -1,5 +1,7 @@
 # Players per core
 
+This is the work on nodes with one loop. [capacity.md](capacity.md) has the later search for the most players on 16 CPUs.
+
 ## Problem
 
 The target is 3,750 players per core. The first complete build needed 2.3 to 2.9 cores for 3,000.

@@ -79,9 +79,9 @@ frames with 192 gateways in every round. At today's unit costs that is more than
 
 ## Capacity of 0.1.0
 
-![p99 against players](../../docs/capacity.svg)
+![p99 against players](single-loop-capacity.svg)
 
-[capacity.csv](../../docs/capacity.csv) has the commit, duration and waits of each plotted run. They are from several hosts and builds.
+[single-loop-capacity.csv](single-loop-capacity.csv) has the commit, duration and waits of each plotted run. They are from several hosts and builds. `tools/plot/plot_capacity.py` of commit 2cb4574b drew the plot.
 
 ### Scaling
 

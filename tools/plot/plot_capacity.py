@@ -1,67 +1,38 @@
-"""Plots p99 latency against players, from docs/capacity.csv to docs/capacity.svg.
+"""Plots cores and p99 waits against players, from docs/capacity.csv to docs/capacity.svg.
 
-A row is one run of `subspace-bench run scenarios/steady.toml --scale SCALE --nodes NODE_COUNT
---duration DURATION_S`, with one core per node.
+A row is one run of scenarios/steady.toml on CPU_COUNT server CPUs.
 """
 
-import csv
-import math
-from pathlib import Path
 from typing import Iterator
 
-from svg import format_document, format_text
+from panels import BLUE, BOTTOM, LEFT, LIMITS_MS, Panel, read_runs, write_figure
+from svg import format_text
 
-DOCS_DIRECTORY = Path(__file__).resolve().parents[2] / "docs"
-LIMITS_MS = {"update_ack": 25, "update_delivery": 100, "landing": 250}
-NODE_COUNT = 16
-MAX_PLAYER_COUNT = 60_000
-PANEL_WIDTH, HEIGHT = 320, 330
-WIDTH = PANEL_WIDTH * len(LIMITS_MS)
-LEFT, RIGHT, TOP, BOTTOM = 55, 300, 70, 280
-
-
-def draw_panel(wait_name: str, limit_ms: int, runs: list[dict[str, str]]) -> Iterator[str]:
-    latencies_ms = [float(run[f"{wait_name}_p99_ms"]) for run in runs]
-    min_ms, max_ms = min(limit_ms, *latencies_ms) / 2, max(limit_ms, *latencies_ms) * 2
-
-    def get_x(player_count: int) -> float:
-        return LEFT + (RIGHT - LEFT) * player_count / MAX_PLAYER_COUNT
-
-    def get_y(latency_ms: float) -> float:
-        return BOTTOM - (BOTTOM - TOP) * math.log(latency_ms / min_ms, max_ms / min_ms)
-
-    yield format_text(LEFT, TOP - 12, wait_name, "start")
-    yield format_text((LEFT + RIGHT) / 2, BOTTOM + 38, "players, thousands")
-    for player_count in range(0, MAX_PLAYER_COUNT + 1, 12_000):
-        yield f'<path d="M{get_x(player_count):.1f} {TOP}V{BOTTOM}" stroke="#ddd"/>'
-        yield format_text(get_x(player_count), BOTTOM + 18, str(player_count // 1000))
-    for tick_ms in (digit * 10**exponent for exponent in range(6) for digit in (1, 2, 5)):
-        if min_ms <= tick_ms <= max_ms:
-            yield f'<path d="M{LEFT} {get_y(tick_ms):.1f}H{RIGHT}" stroke="#ddd"/>'
-            yield format_text(LEFT - 6, get_y(tick_ms) + 4, f"{tick_ms:,}", "end")
-    yield f'<path d="M{LEFT} {TOP}V{BOTTOM}H{RIGHT}" fill="none" stroke="#222"/>'
-    yield f'<path d="M{LEFT} {get_y(limit_ms):.1f}H{RIGHT}" stroke="#b22" stroke-dasharray="6 3"/>'
-    yield format_text(RIGHT, TOP - 12, f"limit {limit_ms} ms", "end", "#b22")
-    for run, latency_ms in zip(runs, latencies_ms):
-        opacity = 0 if run["result"] == "bot_lag_exceeded" else 0.6
-        yield (f'<circle cx="{get_x(int(run["player_count"])):.1f}" cy="{get_y(latency_ms):.1f}" '
-               f'r="3" stroke="#16a" fill="#16a" fill-opacity="{opacity}"/>')
+CPU_COUNT = 16
+COLORS_BY_COMMIT = {"2cb4574b": BLUE, "3f07c25": "#c60"}
+MIN_PLAYER_COUNT, MAX_PLAYER_COUNT, PLAYER_TICK_STEP = 60_000, 80_000, 5_000
+# Relative to a panel's limit.
+MAX_VALUE_RATIO = 1.2
 
 
-def draw_figure(runs: list[dict[str, str]]) -> Iterator[str]:
-    yield format_text(
-        WIDTH / 2, 24, f"p99 latency in ms (log scale) on {NODE_COUNT} cores, one point per run; "
-        "hollow: the bots could not offer the load")
-    for index, (wait_name, limit_ms) in enumerate(LIMITS_MS.items()):
-        yield f'<g transform="translate({index * PANEL_WIDTH})">'
-        yield from draw_panel(wait_name, limit_ms, runs)
-        yield "</g>"
+def draw_panel(title: str, column: str, limit: int, value_tick_step: int) -> Iterator[str]:
+    max_value = MAX_VALUE_RATIO * limit
+    panel = Panel(MIN_PLAYER_COUNT, MAX_PLAYER_COUNT, PLAYER_TICK_STEP,
+                  lambda value: value / max_value)
+    yield from panel.draw_axes(title, range(0, int(max_value) + 1, value_tick_step))
+    yield from panel.draw_limit(f"limit {limit}", limit, limit)
+    for index, (commit, color) in enumerate(COLORS_BY_COMMIT.items()):
+        yield from panel.draw_series(read_runs("capacity.csv", commit), column,
+                                     lambda run: run["missed_wait_count"] == 0, color)
+        yield format_text(LEFT + 6 + 80 * index, BOTTOM - 8, commit, "start", color)
 
 
 def main() -> None:
-    with open(DOCS_DIRECTORY / "capacity.csv", newline="", encoding="utf-8-sig") as csv_file:
-        runs = [run for run in csv.DictReader(csv_file) if int(run["node_count"]) == NODE_COUNT]
-    (DOCS_DIRECTORY / "capacity.svg").write_text(format_document(WIDTH, HEIGHT, draw_figure(runs)))
+    write_figure("capacity.svg", f"Server cores, and p99 waits in ms, on {CPU_COUNT} CPUs; filled: "
+                 "the run met every wait, hollow: it missed one",
+                 [draw_panel("cores", "cores", CPU_COUNT, 4),
+                  *(draw_panel(name, f"{name}_p99_ms", limit_ms, limit_ms // 5)
+                    for name, limit_ms in LIMITS_MS.items())])
 
 
 if __name__ == "__main__":
