@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <absl/container/inlined_vector.h>
-
 namespace subspace {
 
 Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime low_watermark) const {
@@ -21,33 +19,6 @@ Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime low_
   }
   selection.is_exact = true;
   return selection;
-}
-
-void Timeline::prefetch_selections(std::span<const Timeline* const> timelines, UniverseTime time) {
-  constexpr size_t kFollowingEntryCount = 10;
-  absl::InlinedVector<std::span<const Entry>, 32> ranges;
-  for (const Timeline* timeline : timelines) {
-    const std::span<const Entry> entries = ranges.emplace_back(timeline->entries_);
-    if (entries.empty()) continue;
-    __builtin_prefetch(&entries.back());
-    __builtin_prefetch(&entries[entries.size() / 2]);
-  }
-  for (bool is_searching = true; std::exchange(is_searching, false);) {
-    for (std::span<const Entry>& range : ranges) {
-      if (range.size() <= 1) continue;
-      const size_t middle = range.size() / 2;
-      range = range[middle].stamp <= time ? range.subspan(middle) : range.first(middle);
-      __builtin_prefetch(&range[range.size() / 2]);
-      is_searching = true;
-    }
-  }
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    if (ranges[index].empty()) continue;
-    const Entry* entry = ranges[index].data();
-    const size_t count = std::to_address(timelines[index]->entries_.end()) - entry;
-    prefetch_bytes(entry, std::min(count, kFollowingEntryCount) * sizeof(Entry));
-    prefetch_object(entry->version.get());
-  }
 }
 
 std::optional<UniverseTime> Timeline::find_gap(UniverseTime start, UniverseTime end) const {

@@ -55,9 +55,6 @@ class Timeline {
     if (is_full()) return prefetch_bytes(entries_.data(), entries_.size() * sizeof(Entry));
     if (!entries_.empty()) prefetch_bytes(&entries_.back(), 2 * sizeof(Entry));
   }
-  // Loads what each timeline selects at `time`, and the entries of the next seconds. The searches
-  // advance in turns, so that their cache misses overlap.
-  static void prefetch_selections(std::span<const Timeline* const> timelines, UniverseTime time);
   void prefetch_expired_versions(MonotonicTime now) const {
     for (const Entry& entry : entries_) {
       if (entry.expiry <= now) __builtin_prefetch(entry.version.get());

@@ -87,25 +87,8 @@ absl::InlinedVector<RowIndex, 256> CursorTable::list_changing_rows(UniverseTime 
   return indexes;
 }
 
-void CursorTable::visit_rows(std::span<const RowIndex> indexes, const auto& prefetch,
-                             const auto& visit) {
-  if (!is_large()) return visit_prefetched(indexes, prefetch, visit);
-  // The timelines of a large replay are long, and out of the cache.
-  constexpr size_t kBatchSize = 32;
-  for (size_t start = 0; start < indexes.size(); start += kBatchSize) {
-    const auto batch = indexes.subspan(start, std::min(kBatchSize, indexes.size() - start));
-    absl::InlinedVector<const Timeline*, kBatchSize> timelines;
-    for (const RowIndex index : batch) {
-      prefetch(index);
-      if (rows_[index].head == nullptr) timelines.push_back(&rows_[index].vessel->timeline);
-    }
-    Timeline::prefetch_selections(timelines, time_);
-    for (const RowIndex index : batch) visit(index);
-  }
-}
-
 void CursorTable::advance_all_rows() {
-  visit_rows(
+  visit_prefetched(
       list_changing_rows(time_), [this](RowIndex index) { prefetch_versions(rows_[index]); },
       [this](RowIndex index) { select_version(index); });
 }
@@ -173,7 +156,7 @@ void CursorTable::look_ahead(UniverseTime end_time) {
   std::optional<MonotonicTime> expiry;
   if (is_large() && !indexes.empty())
     expiry = context_.loop.get_time() + (end_time - time_) + lag::kMaxPreloadLead;
-  visit_rows(
+  visit_prefetched(
       indexes, [this](RowIndex index) { prefetch_object(rows_[index].vessel); },
       [&](RowIndex index) {
         if (expiry) rows_[index].vessel->timeline.retain_versions(time_, end_time, *expiry);

@@ -142,7 +142,6 @@ class CursorTable final : private VesselObserver {
   bool schedule_write(RowIndex index, const ReportedWrite& write);
   // Those whose version may change until `time`.
   absl::InlinedVector<RowIndex, 256> list_changing_rows(UniverseTime time) const;
-  void visit_rows(std::span<const RowIndex> indexes, const auto& prefetch, const auto& visit);
   HeldVessel::Observation& find_observation(const Row& row) const;
   Timeline::Selection find_selection(const Row& row) const;
   void select_version(RowIndex index);
