@@ -61,5 +61,7 @@ host, without profile guidance. We suspected the landings that open a new scene.
 The second run **missed seven other waits**, with a write gap of 7.3 s: its bots lagged by up to 3.8 s while the busiest worker was half idle. Other programs may have run on its CPU; the cause was not established.
 In the storm alone, side by side on a machine with a load of 60, the sleepers' p99 was 3,539 ms before and 918 after.
 
+A replay's tick still takes about 12 ms. Searching its timelines in turns, to overlap their cache misses, took the ticks from 0.19 to 0.17 cores in one pair on a busy machine. It is committed and reverted.
+
 That trace also showed which views are degraded. Each of the ten surviving loops degraded its crowd from 1 to 6 s after the kill. One was late for over 3 s, and so degraded 522 other views too, the last until 8 s after the kill.
 A wave of reconnections takes up to 5 s, and small views save little, so they now follow only after 5 s.
