@@ -39,8 +39,12 @@ LoopLayout choose_loop_layout(size_t cpu_count, bool is_gateway_only) {
 std::vector<LoopLayout> divide_loops(size_t cpu_count, const std::vector<bool>& is_gateway_only) {
   const size_t node_count = is_gateway_only.size();
   std::vector<LoopLayout> layouts(node_count);
-  if (cpu_count < 2 * node_count) return layouts;
   const size_t data_node_count = std::ranges::count(is_gateway_only, false);
+  // A gateway-only node's main loop only relays, which fits in the time that a data node's main and
+  // scene loops leave.
+  const bool has_cpu_per_loop =
+      data_node_count > 0 && cpu_count >= node_count + 2 * data_node_count;
+  if (cpu_count < 2 * node_count && !has_cpu_per_loop) return layouts;
   const size_t share_count = data_node_count > 0 ? data_node_count : node_count;
   const LoopLayout share = choose_loop_layout(cpu_count / share_count, data_node_count == 0);
   const size_t gateway_loop_count = std::max(share.gateway_loop_count * share_count, node_count);

@@ -32,7 +32,9 @@ TEST(LoopLayoutTest, NodesOfOneMachineShareItsGatewayLoops) {
   EXPECT_THAT(divide_loops(7, {false}), ElementsAre(LoopLayout{1, 5}));
   EXPECT_THAT(divide_loops(7, {false, true}), ElementsAre(LoopLayout{1, 2}, LoopLayout{0, 3}));
   EXPECT_THAT(divide_loops(5, {false, true}), ElementsAre(LoopLayout{1, 1}, LoopLayout{0, 2}));
-  EXPECT_THAT(divide_loops(5, {false, true, true}), Each(LoopLayout{}));
+  EXPECT_THAT(divide_loops(5, {false, true, true}),
+              ElementsAre(LoopLayout{1, 1}, LoopLayout{0, 1}, LoopLayout{0, 1}));
+  EXPECT_THAT(divide_loops(4, {false, true, true}), Each(LoopLayout{}));
 }
 
 class CpuQuotaTest : public testing::Test {
