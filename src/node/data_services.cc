@@ -23,7 +23,7 @@ bool is_bootstrap_member(const NodeContext& node, const internal::Topology& topo
 ReplicationOptions make_replication_options(const NodeContext& node, size_t group_count) {
   const NodeOptions& options = node.options;
   ReplicationOptions replication = options.replication;
-  replication.coalesces_wakeups = node.gateway_loops.empty();
+  replication.relays_updates = !node.gateway_loops.empty();
   // A main loop that serves no views commits about 135,000 updates a second at its usual load. This
   // holds them until their periodic checkpoints. See journal/decisions/checkpoint-rate.md.
   if (!node.scene_contexts.empty()) replication.preferred_log_memory_bytes = size_t{624} << 20;

@@ -48,11 +48,14 @@ void GatewayLoops::start_services(const SolarSystem& solar_system, ControlChanne
 void GatewayLoops::start_loop(Loop& loop, std::optional<size_t> group_index,
                               const SolarSystem& solar_system) {
   LoopContext& context = loop.context;
+  Task on_update_batch;
+  if (!is_main_loop(loop) && find_node_record(*context.topology, node_.id)->is_gateway_only())
+    on_update_batch = [this] { relay_pacer_.record_batch(); };
   loop.services = std::make_unique<GatewayServices>(GatewayServicesDependencies{
       context, node_.options, solar_system, is_main_loop(loop) ? node_.tokens : loop.tokens,
       definitions_, is_main_loop(loop) ? nullptr : &find_main_services()->directory,
       group_index ? &group_ : nullptr, group_index.value_or(0),
-      [this, &context] { return get_loop_pressure(context.loop); }});
+      [this, &context] { return get_loop_pressure(context.loop); }, std::move(on_update_batch)});
   loop.services->operations.set_settings_handler(
       std::bind_front(&GatewayLoops::change_settings, this, std::ref(context.loop)));
   const auto apply_topology = [this, &loop] {

@@ -9,6 +9,7 @@
 #include "node/gateway_services.h"
 #include "node/node_context.h"
 #include "node/pressure_exchange.h"
+#include "node/relay_pacer.h"
 #include "node/settings_service.h"
 
 namespace subspace {
@@ -70,6 +71,7 @@ class GatewayLoops {
   NodeContext& node_;
   GatewayGroup group_;
   DefinitionCache definitions_{node_.options.gateway.definition_cache_bytes};
+  RelayPacer relay_pacer_{node_.loop, node_.clock, node_.options.replication.round_interval};
   // The main loop, and then the secondary gateway loops.
   std::deque<Loop> loops_;
   bool was_ready_ = false;

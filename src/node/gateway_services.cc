@@ -57,8 +57,11 @@ GatewayServices::GatewayServices(GatewayServicesDependencies dependencies)
               context.network.get_local_node(), make_gateway_options(dependencies),
               std::move(dependencies.get_pressure), dependencies.group, dependencies.group_index) {
   const auto [local_node, local_loop] = context.network.get_local_endpoint();
-  if (local_loop != kMainLoop || find_node_record(*context.topology, local_node)->is_gateway_only())
-    shards.enable_update_batching(context.clock, dependencies.options.replication.round_interval);
+  if (local_loop != kMainLoop ||
+      find_node_record(*context.topology, local_node)->is_gateway_only()) {
+    shards.enable_update_batching(context.clock, dependencies.options.replication.round_interval,
+                                  std::move(dependencies.on_update_batch));
+  }
 }
 
 void GatewayServices::apply_topology() {

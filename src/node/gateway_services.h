@@ -23,6 +23,8 @@ struct GatewayServicesDependencies {
   GatewayGroup* group;
   size_t group_index;
   Callback<double()> get_pressure;
+  // See ShardClient::enable_update_batching().
+  Task on_update_batch;
 };
 
 // The services with which one loop serves players and operators. Each gateway loop runs them, and

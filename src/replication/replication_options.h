@@ -26,8 +26,8 @@ struct ReplicationOptions {
   // A round proposes and sends for all groups together. Under load there is one per
   // round_interval; after an idle period, up to max_round_burst start without delay.
   Duration round_interval = 4ms;
-  // Sleep between rounds. A loop that relays replies to gateway loops must not.
-  bool coalesces_wakeups = true;
+  // The loop relays the updates of gateway loops, so it also wakes kRelayLeadTime before a round.
+  bool relays_updates = false;
   int max_round_burst = 8;
   // Updates wait for every second round while nearly all are still committed within this time.
   // Zero also keeps the loop from coalescing its wake-ups. At twice round_interval, every round is

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/path_counter.h"
+#include "replication/round_timing.h"
 
 namespace subspace {
 namespace {
@@ -99,10 +100,7 @@ void RoundScheduler::record_progress(bool has_uncommitted_entry, bool has_unsync
 
   const SlotPosition position = get_position();
   const MonotonicTime now = loop_.get_time();
-  if (!options_.coalesces_wakeups || !has_steady_updates(position.slot) ||
-      utilization_ > kMaxCoalescingUtilization) {
-    return;
-  }
+  if (!has_steady_updates(position.slot) || utilization_ > kMaxCoalescingUtilization) return;
   const bool skips_odd_slot =
       is_at_half_rate(position.slot, now) && !expects_entries(position.slot + 1);
   if (skips_odd_slot) SUBSPACE_COUNT_PATH("round_at_half_rate");
@@ -176,7 +174,9 @@ void RoundScheduler::sample_utilization(MonotonicTime now) {
 
 void RoundScheduler::set_coalescing_end_time(std::optional<MonotonicTime> time) {
   coalescing_end_time_ = time;
-  loop_.coalesce_wakeups_until(time.value_or(MonotonicTime()));
+  const MonotonicTime end_time = time.value_or(MonotonicTime());
+  loop_.coalesce_wakeups_until(end_time);
+  if (options_.relays_updates) loop_.pace_wakeups(kRelayTickInterval, end_time - kRelayLeadTime);
 }
 
 }  // namespace subspace

@@ -30,9 +30,11 @@ ShardClient::ShardClient(EventLoop& loop, PeerNetwork& network, Router& router,
 
 ShardClient::~ShardClient() { context_->network.set_handler(Service::kShardClient, nullptr); }
 
-void ShardClient::enable_update_batching(const ClusterClock& clock, Duration round_interval) {
-  context_->update_batcher =
-      std::make_unique<UpdateBatcher>(context_->loop, clock, round_interval, [this] {
+void ShardClient::enable_update_batching(const ClusterClock& clock, Duration round_interval,
+                                         Task on_batch) {
+  context_->update_batcher = std::make_unique<UpdateBatcher>(
+      context_->loop, clock, round_interval, [this, on_batch = std::move(on_batch)]() mutable {
+        if (on_batch) on_batch();
         for (const auto& connection : connections_) connection->send_deferred_updates();
       });
 }

@@ -27,7 +27,8 @@ class ShardClient : private PeerHandler {
   ~ShardClient() override;
 
   // For a node that leads no shard; see UpdateBatcher. `clock` outlives this client.
-  void enable_update_batching(const ClusterClock& clock, Duration round_interval);
+  // `on_batch`, which may be null, runs at the time of each batch.
+  void enable_update_batching(const ClusterClock& clock, Duration round_interval, Task on_batch);
 
   // Call it whenever the constructor's `settings` have changed, before the next command.
   void set_settings_version(uint64_t version);

@@ -2,13 +2,11 @@
 
 #include <utility>
 
+#include "replication/round_timing.h"
+
 namespace subspace {
 namespace {
 
-// Covers reading the pending updates, and their way to the leader.
-constexpr Duration kLeadTime = 1500us;
-// Replies wait for the next tick. See journal/decisions/gateway-ticks.md.
-constexpr Duration kTickInterval = 2ms;
 constexpr int kMaxEmptyBatchCount = 4;
 
 }  // namespace
@@ -35,9 +33,9 @@ void UpdateBatcher::finish_batch() {
 
 void UpdateBatcher::start_batch() {
   const Duration delay =
-      round_interval_ - (clock_.get_precise_time() + kLeadTime) % round_interval_;
+      round_interval_ - (clock_.get_precise_time() + kBatchLeadTime) % round_interval_;
   timer_.start(delay);
-  loop_.pace_wakeups(kTickInterval, loop_.get_time() + delay);
+  loop_.pace_wakeups(kGatewayTickInterval, loop_.get_time() + delay);
 }
 
 }  // namespace subspace
