@@ -50,8 +50,11 @@ void RoundScheduler::request_round(RoundCause cause) {
   if (cause == RoundCause::kUpdate) update_slots_.mark_slot(position.slot);
   const bool is_deferred = cause != RoundCause::kCommand && is_at_half_rate(position.slot, now);
   // A round outside the slots would cost each follower a sync of its own.
-  const bool starts_at_once =
-      !is_deferred && now >= next_token_time_ && !has_steady_updates(position.slot);
+  const bool is_quiet = now >= next_token_time_ && !has_steady_updates(position.slot);
+  // A loop that has slept until this slot has only now read what arrived before it.
+  const bool has_just_woken = coalescing_end_time_ && *coalescing_end_time_ <= now &&
+                              position.phase < options_.sync_delay / 2;
+  const bool starts_at_once = !is_deferred && (is_quiet || has_just_woken);
   const Duration delay =
       starts_at_once ? Duration() : get_delay_to_next_slot(position, is_deferred);
   if (timer_.is_running() && due_time_ <= now + delay) return;
