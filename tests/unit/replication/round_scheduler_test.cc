@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/round_timing.h"
+#include "support/hint_recording_loop.h"
 #include "support/simulated_machine.h"
 
 namespace subspace {
@@ -34,9 +36,17 @@ class RoundSchedulerTest : public testing::Test {
     return loop_.get_time() - start_time;
   }
 
+  // Returns after the commit of a round at the full rate, with no other round pending.
+  void finish_steady_updates() {
+    options_.update_commit_target = 2 * options_.round_interval;
+    count_rounds(RoundCause::kUpdate);
+    measure_wait(RoundCause::kUpdate);
+    simulation_.run_for(commit_delay_ + 100us);
+  }
+
   Simulation simulation_;
   SimulatedMachine machine_{simulation_, "node"};
-  EventLoop& loop_ = machine_.get_loop();
+  HintRecordingLoop loop_{machine_.get_loop()};
   ClusterClock clock_{loop_};
   ReplicationOptions options_{
       .round_interval = 8ms, .update_commit_target = 23ms, .sync_delay = 5ms};
@@ -90,6 +100,30 @@ TEST_F(RoundSchedulerTest, SyncAtHalfRateAwaitsALeaderOnlyInTheSlotsThatItUses) 
   }
   simulation_.run_for(8ms);
   EXPECT_EQ(rounds_.get_sync_delay(), 0ms);
+}
+
+TEST_F(RoundSchedulerTest, UpdatesThatAreReadAfterASleepJoinTheSlotThatHasBegun) {
+  finish_steady_updates();
+  simulation_.run_for(loop_.get_coalescing_end_time() + 200us - loop_.get_time());
+  EXPECT_LT(measure_wait(RoundCause::kUpdate), 100us);
+  EXPECT_GT(measure_wait(RoundCause::kUpdate), 7ms);
+}
+
+TEST_F(RoundSchedulerTest, UpdatesThatArriveLateInASlotAwaitTheNext) {
+  finish_steady_updates();
+  simulation_.run_for(loop_.get_coalescing_end_time() + 4ms - loop_.get_time());
+  EXPECT_NEAR(measure_wait(RoundCause::kUpdate) / 1.0ms, 4, 0.1);
+}
+
+TEST_F(RoundSchedulerTest, RelayingLoopIsPacedFromACommitUntilTheNextBatches) {
+  options_.relays_updates = true;
+  finish_steady_updates();
+  EXPECT_GT(loop_.get_pacing_end_time(), loop_.get_time());
+  EXPECT_EQ(loop_.get_pacing_end_time(), loop_.get_coalescing_end_time() - kRelayLeadTime);
+  // The sync of a late entry must not wait.
+  rounds_.record_entries(NodeId(2), /*is_local=*/false);
+  EXPECT_LE(loop_.get_pacing_end_time(), loop_.get_time());
+  EXPECT_LE(loop_.get_coalescing_end_time(), loop_.get_time());
 }
 
 }  // namespace
