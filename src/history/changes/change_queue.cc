@@ -7,8 +7,9 @@ namespace subspace {
 namespace {
 
 // While updates arrive in every round, a reader with a loop of its own wakes only at these ticks.
-// See journal/decisions/update-log.md.
-constexpr Duration kTickInterval = 2ms;
+// A delivery is due at a fixed time after its log entry, so it is no later for that. See
+// journal/decisions/relay-ticks.md.
+constexpr Duration kTickInterval = 4ms;
 // Two rounds.
 constexpr Duration kMaxSteadyUpdateGap = 8ms;
 
