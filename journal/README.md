@@ -94,6 +94,7 @@
 | [time-model](decisions/time-model.md) | The time model |
 | [stations-and-shops](decisions/stations-and-shops.md) | Stations of modules, and shops |
 | [tls-records](decisions/tls-records.md) | TLS records |
+| [relay-ticks](decisions/relay-ticks.md) | Main loops and scene loops that sleep between rounds |
 | [update-cost](decisions/update-cost.md) | The cost of a durable update, with several loops per node |
 | [update-log](decisions/update-log.md) | One update log for both loops, and other costs of a data node |
 | [version-differences](decisions/version-differences.md) | Versions as differences |
