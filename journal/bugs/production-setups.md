@@ -11,6 +11,7 @@ Each test below failed on 3f07c25, or with the fix taken out.
 | An unreadable index page gave SIGBUS at every start. | The files are mapped and verified lazily. | A handler maps zeros over the page and marks the file, which is then rebuilt. | Reading all files at the start, which is slow and misses a page that fails later. | `UnreadableSegmentTest` |
 | A total outage raised no critical alert. | The rules' series vanish with their nodes. | `absent(subspace_ready == 1)`. | | `test_alerts.py` |
 | Nodes listened only on 127.0.1.1. | Debian maps a machine's name there. | Such a name stands for 0.0.0.0. Any other name on loopback is logged. | Changing only what `configure` writes, which leaves existing files broken. | `test_node_whose_name_is_loopback_on_its_own_host_is_reachable` |
+| The containers of one machine bound their loops to one CPU. | `loop_cpu_index` counted the nodes of a host. The first fix omitted the key for a host with one node, had no test, and left containers with two nodes each on CPUs 0 and 1. | A host's indexes start after those of the earlier hosts with its machine label. | Counting all nodes of the label, which in a rack could repeat a host's own indexes modulo its CPUs. | `ConfigureBindsNoTwoContainersOfAMachineToOneCpu` |
 | `drain` left WebSocket players. | They follow no redirect. | They are disconnected 2 s after it, and the command waits for them. | | `test_drain_returns_once_websocket_players_have_left` |
 | `update_delivery` raised a standing alarm. | It ran from the stamp, and so included the lead of a viewer up to 2 s ahead. | It and the chat waits run from the log entry, so they omit up to one round. `chat` alone has no limit. | Sending each version's subspace to gateways for a metric. | `LeadOfAViewerIsNoWait`, `test_dashboard_has_the_limits_of_the_benchmark` |
 

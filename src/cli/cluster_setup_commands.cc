@@ -50,6 +50,19 @@ std::string find_machine(const internal::ClusterManifest& manifest, const std::s
   return node != manifest.nodes().end() ? node->machine() : host;
 }
 
+// The hosts of one machine may be containers that share its CPU numbers, so each starts after the
+// nodes that precede its first one. `plans` follow the nodes of `manifest`.
+size_t find_first_cpu_index(const internal::ClusterManifest& manifest,
+                            const std::vector<NodePlan>& plans, const std::string& host,
+                            const std::string& machine) {
+  size_t index = 0;
+  for (const internal::NodeManifest& node : manifest.nodes()) {
+    if (get_node_host(node) == host) return index;
+    index += node.machine() == machine;
+  }
+  return index + std::ranges::count(plans, machine, &NodePlan::machine);
+}
+
 // Later hosts keep the cluster's share of data nodes.
 StatusOr<size_t> count_new_data_nodes(const ConfigureArguments& arguments,
                                       const internal::ClusterManifest& manifest) {
@@ -94,6 +107,7 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
     });
     // A host with one node may be a container, whose CPU numbers other hosts share.
     const bool shares_host = old_count + arguments.nodes_per_host > 1;
+    const size_t cpu_index = find_first_cpu_index(manifest, plans, host, machine) + old_count;
     for (uint64_t index = 0; index < arguments.nodes_per_host; ++index) {
       const auto port = static_cast<uint16_t>(arguments.first_port + index * kPortsPerNode);
       if (!addresses.insert(format_address({host, port})).second) {
@@ -105,7 +119,7 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
       const size_t id = first_id.value + plans.size();
       plans.push_back({host, port, machine, /*is_gateway_only=*/rank >= data_node_count,
                        std::filesystem::path(arguments.data_root) / fmt::format("node{}", id),
-                       shares_host ? std::optional(old_count + index) : std::nullopt});
+                       shares_host ? std::optional(cpu_index + index) : std::nullopt});
     }
   }
   return plans;

@@ -2,6 +2,7 @@
 
 #include "cli/cli_fixture.h"
 #include "config/text_file.h"
+#include "config/toml_reader.h"
 #include "deployment/cluster_calls.h"
 #include "net/address.h"
 #include "support/sample_vessel.h"
@@ -63,6 +64,25 @@ TEST_F(Cli, ConfigureDealsDataNodesOutToTheHosts) {
   SUBSPACE_ASSERT_OK(
       run_program({"cluster", "configure", cluster, "--nodes-per-host=3", "d"}).status());
   EXPECT_THAT(list_data_nodes(), testing::ElementsAre(1, 2, 6, 11, 16));
+}
+
+TEST_F(Cli, ConfigureBindsNoTwoContainersOfAMachineToOneCpu) {
+  const auto configure_hosts = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"cluster", "configure", "--cluster", get_path("hosts"),
+                                         "--allow-unsafe-placement"});
+    SUBSPACE_EXPECT_OK(run_program(arguments).status());
+  };
+  configure_hosts({"--nodes-per-host=2", "a=first", "b=first", "c=second"});
+  configure_hosts({"--first-port=7500", "b=first"});
+  configure_hosts({"d=third", "e=third"});
+  std::vector<int> cpu_indexes;
+  const ClusterDirectory directory = ClusterDirectory::open(get_path("hosts")).value();
+  for (const internal::NodeManifest& node : directory.get_manifest().nodes()) {
+    TomlReader config =
+        TomlReader::parse_text(read_text_file(node.config_file()).value(), {}).value();
+    config.read_integer("loop_cpu_index", cpu_indexes.emplace_back(-1), 0, 100);
+  }
+  EXPECT_THAT(cpu_indexes, testing::ElementsAre(0, 1, 2, 3, 0, 1, 4, -1, -1));
 }
 
 TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
