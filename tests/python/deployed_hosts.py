@@ -78,10 +78,10 @@ class Hosts(Deployment):
 
 
 @contextlib.contextmanager
-def deploy_hosts(directory):
+def deploy_hosts(directory, kind=Hosts):
     arguments = argparse.Namespace(
         program_directory=PROGRAM.parent, nodes_per_machine=1, first_port=7400)
-    hosts = Hosts(arguments, directory)
+    hosts = kind(arguments, directory)
     try:
         yield hosts
     finally:

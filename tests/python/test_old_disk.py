@@ -1,6 +1,5 @@
 """A disk from when a node was the only data node never serves in the grown cluster's epoch."""
 
-import argparse
 import shutil
 import subprocess
 import time
@@ -9,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from admin_api import wait_until
-from deployed_hosts import Hosts
+from deployed_hosts import Hosts, deploy_hosts
 from local_cluster import PROGRAM
 from release_data import DAY_MS, SHIP, get_archive_path
 
@@ -25,13 +24,8 @@ class SingleHost(Hosts):
 
 @pytest.fixture
 def hosts(tmp_path):
-    arguments = argparse.Namespace(
-        program_directory=PROGRAM.parent, nodes_per_machine=1, first_port=7400)
-    hosts = SingleHost(arguments, tmp_path)
-    try:
+    with deploy_hosts(tmp_path, SingleHost) as hosts:
         yield hosts
-    finally:
-        hosts.kill_nodes(hosts.list_running_nodes())
 
 
 def test_cluster_with_one_data_node_does_not_grow_in_place(hosts):
