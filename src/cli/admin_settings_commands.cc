@@ -49,9 +49,9 @@ Status show_settings(const AdminSession& session) {
 Status set_settings(const AdminSession& session) {
   v1::OperatorRequest request;
   SUBSPACE_ASSIGN_OR_RETURN(*request.mutable_change_settings(), session.settings.parse_change());
-  if (request.change_settings().settings().ByteSizeLong() == 0) {
-    return absl::InvalidArgumentError(
-        "pass at least one key=value, or --file; `settings reset` empties a table");
+  if (const v1::ChangeSettings& change = request.change_settings();
+      change.settings().ByteSizeLong() == 0 && change.reset_names().empty()) {
+    return absl::InvalidArgumentError("pass at least one key=value, or a --file that has one");
   }
   return session.run_request(request);
 }

@@ -1,8 +1,12 @@
+#include <algorithm>
+#include <vector>
+
 #include <fmt/format.h>
 
 #include "cli/admin_session.h"
 #include "cli/json_lines.h"
 #include "cli/text_table.h"
+#include "cli/vessel_reads.h"
 #include "cli/vessel_text.h"
 #include "model/validation.h"
 
@@ -49,24 +53,68 @@ Status clear_offers(const AdminSession& session) {
   return session.run_request(make_clearing_request(session.vessel_id));
 }
 
-// A mistyped id would otherwise report success and leave the offer open.
-Status check_station(const AdminSession& session) {
+bool has_offer(const v1::VesselVersion& version, uint64_t offer_id) {
+  return std::ranges::count(version.attributes().vendor_offers(), offer_id, &v1::Offer::offer_id) >
+         0;
+}
+
+// Players in the past can still purchase an offer that the newest version lacks.
+StatusOr<bool> has_retained_offer(const AdminSession& session, uint64_t station_id) {
   v1::OperatorRequest request;
-  request.mutable_list_versions()->set_vessel_id(session.vessel_id);
-  request.mutable_list_versions()->set_limit(1);
-  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, session.send_request(request));
-  if (!result.versions().empty() &&
-      result.versions(0).attributes().kind() == v1::VESSEL_KIND_STATION) {
-    return absl::OkStatus();
+  v1::ListVersions& listing = *request.mutable_list_versions();
+  listing.set_vessel_id(station_id);
+  // The oldest version may be an update. Only events change the offers after it.
+  listing.set_limit(1);
+  while (true) {
+    SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult page, session.send_request(request));
+    for (const v1::VesselVersion& version : page.versions()) {
+      if (has_offer(version, session.offer_id)) return true;
+      listing.set_after_sequence(version.sequence());
+    }
+    if (!page.has_more_versions()) return false;
+    listing.clear_limit();
+    listing.set_events_only(true);
   }
-  return absl::NotFoundError(fmt::format("--station {} is not a station", session.vessel_id));
+}
+
+Status check_station_offer(const AdminSession& session) {
+  SUBSPACE_ASSIGN_OR_RETURN(const bool is_found, has_retained_offer(session, session.vessel_id));
+  if (is_found) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("--station {} is not a station that has or had a vendor offer with offer_id {}",
+                  session.vessel_id, session.offer_id));
+}
+
+Status check_offer_of_any_station(const AdminSession& session) {
+  v1::ListVesselsAtTime listing;
+  listing.set_time(kMaxUniverseTime.value);
+  listing.mutable_listing()->add_kinds(v1::VESSEL_KIND_STATION);
+  bool is_found = false;
+  std::vector<uint64_t> station_ids;
+  SUBSPACE_RETURN_IF_ERROR(
+      visit_vessels_of_all_bodies(session, listing, [&](const v1::VesselRecord& station) {
+        is_found |= has_offer(station.version(), session.offer_id);
+        station_ids.push_back(station.version().vessel_id());
+        return absl::OkStatus();
+      }));
+  for (size_t index = 0; index < station_ids.size() && !is_found; ++index) {
+    SUBSPACE_ASSIGN_OR_RETURN(is_found, has_retained_offer(session, station_ids[index]));
+  }
+  if (is_found) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("none of the {} stations has or had a vendor offer with offer_id {}; a removed "
+                  "station needs --station",
+                  station_ids.size(), session.offer_id));
 }
 
 Status suspend_offer(const AdminSession& session) {
   if (session.selects_all_stations == (session.vessel_id != 0))
     return absl::InvalidArgumentError("pass exactly one of --station and --all-stations");
-  if (!session.is_undo && !session.selects_all_stations)
-    SUBSPACE_RETURN_IF_ERROR(check_station(session));
+  // A mistyped id would otherwise report success and leave the offer open.
+  if (!session.is_undo) {
+    SUBSPACE_RETURN_IF_ERROR(session.selects_all_stations ? check_offer_of_any_station(session)
+                                                          : check_station_offer(session));
+  }
   v1::OperatorRequest request;
   v1::ChangeSettings& change = *request.mutable_change_settings();
   v1::SuspendedOffer& entry =

@@ -7,15 +7,12 @@
 
 #include "cli/admin_session.h"
 #include "cli/time_text.h"
+#include "cli/vessel_reads.h"
 #include "cli/vessel_text.h"
 #include "subspace/internal/admin.pb.h"
 
 namespace subspace {
 namespace {
-
-StatusOr<internal::BodyList> list_bodies(const AdminSession& session) {
-  return session.client.get_message<internal::BodyList>("/v1/bodies");
-}
 
 StatusOr<uint32_t> find_body_id(const AdminSession& session) {
   SUBSPACE_ASSIGN_OR_RETURN(const internal::BodyList list, list_bodies(session));
@@ -40,21 +37,6 @@ StatusOr<v1::ListVesselsAtTime> make_listing(const AdminSession& session) {
     request.mutable_listing()->set_body_id(body_id);
   }
   return request;
-}
-
-Status visit_vessels(const AdminSession& session, const v1::ListVesselsAtTime& listing,
-                     const std::function<Status(v1::VesselRecord&)>& visit) {
-  v1::OperatorRequest request;
-  *request.mutable_list_vessels() = listing;
-  v1::ListVessels& position = *request.mutable_list_vessels()->mutable_listing();
-  do {
-    SUBSPACE_ASSIGN_OR_RETURN(v1::OperatorResult page, session.send_request(request));
-    for (v1::VesselRecord& vessel : *page.mutable_vessels()->mutable_vessels()) {
-      SUBSPACE_RETURN_IF_ERROR(visit(vessel));
-    }
-    position.set_after_vessel_id(page.vessels().next_after_vessel_id());
-  } while (position.after_vessel_id() != 0);
-  return absl::OkStatus();
 }
 
 // Nothing if a player launched the vessel, or cleanup has erased its first version.
@@ -106,13 +88,9 @@ StatusOr<v1::VesselPage> list_duplicates(const AdminSession& session,
     }
     return absl::OkStatus();
   };
-  SUBSPACE_ASSIGN_OR_RETURN(const internal::BodyList list, list_bodies(session));
-  v1::ListVesselsAtTime listing = filter;
-  for (const internal::BodySummary& body : list.bodies()) {
-    listing.mutable_listing()->Clear();
-    listing.mutable_listing()->set_body_id(body.body_id());
-    SUBSPACE_RETURN_IF_ERROR(visit_vessels(session, listing, add_import));
-  }
+  v1::ListVesselsAtTime listing;
+  listing.set_time(filter.time());
+  SUBSPACE_RETURN_IF_ERROR(visit_vessels_of_all_bodies(session, listing, add_import));
 
   std::ranges::sort(imports, {}, &Import::time_and_id);
   v1::VesselPage duplicates;

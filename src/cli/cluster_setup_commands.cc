@@ -190,7 +190,8 @@ Status check_repeated_settings(const v1::Settings& stored, v1::Settings requeste
 }
 
 // The command that founded the cluster stays valid after a change of the settings.
-Status check_existing_settings(const internal::Topology& topology, const v1::Settings& requested) {
+Status check_existing_settings(const internal::Topology& topology,
+                               const v1::ChangeSettings& requested) {
   if (check_restart_settings(get_founding_settings(topology), requested).ok())
     return absl::OkStatus();
   const Status status = check_restart_settings(topology.settings(), requested);
@@ -207,7 +208,8 @@ Status init_cluster(const InitArguments& arguments) {
     SUBSPACE_RETURN_IF_ERROR(check_repeated_settings(unfinished->settings(), settings));
     SUBSPACE_RETURN_IF_ERROR(resume_initialization(nodes, *unfinished));
   } else if (const auto existing = find_common_topology(nodes)) {
-    SUBSPACE_RETURN_IF_ERROR(check_existing_settings(*existing, settings));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto requested, arguments.settings.parse_change());
+    SUBSPACE_RETURN_IF_ERROR(check_existing_settings(*existing, requested));
     fmt::print(stderr, "The nodes already belong to cluster {:016x}; nothing has changed.\n",
                existing->cluster_id());
   } else {

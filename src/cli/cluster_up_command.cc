@@ -75,6 +75,8 @@ StatusOr<std::unique_ptr<LocalCluster>> open_cluster(const UpArguments& argument
                                                   ? arguments.settings.load_settings()
                                                   : arguments.settings.load_restored_settings(
                                                         arguments.backup_directory));
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::ChangeSettings change, arguments.settings.parse_change());
+  options.empty_list_names.assign(change.reset_names().begin(), change.reset_names().end());
   if (ClusterDirectory::has_manifest(options.directory)) {
     SUBSPACE_RETURN_IF_ERROR(check_restart_options(arguments));
     fmt::print(stderr, "Restarting the cluster in {} with its own nodes, ports and settings...\n",

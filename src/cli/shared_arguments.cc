@@ -151,16 +151,20 @@ StatusOr<v1::ChangeSettings> SettingsArguments::parse_change() const {
   SUBSPACE_ASSIGN_OR_RETURN(*change.mutable_settings(), parse_settings());
   // The request cannot distinguish an empty list from an absent one.
   SUBSPACE_ASSIGN_OR_RETURN(const auto root, TomlReader::parse_with_overrides(file, overrides));
-  if (root.has_key("launch_sites") && change.settings().launch_sites().empty()) {
-    return absl::InvalidArgumentError(
-        "launch_sites is empty; `subspace admin settings reset launch_sites` removes all sites");
+  for (int index = 0; index < v1::Settings::descriptor()->field_count(); ++index) {
+    const auto* field = v1::Settings::descriptor()->field(index);
+    if (field->is_repeated() && root.has_key(field->name()) &&
+        v1::Settings::GetReflection()->FieldSize(change.settings(), field) == 0) {
+      change.add_reset_names(field->name());
+    }
   }
   if (change.settings().good_allowances().empty()) return change;
-  SettingsArguments other_arguments = *this;
-  std::erase_if(other_arguments.overrides,
+  std::vector<std::string> other_overrides = overrides;
+  std::erase_if(other_overrides,
                 [](const std::string& entry) { return entry.starts_with("good_allowances."); });
-  SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings other_settings, other_arguments.parse_settings());
-  change.set_keeps_other_allowances(other_settings.good_allowances().empty());
+  SUBSPACE_ASSIGN_OR_RETURN(const auto other_root,
+                            TomlReader::parse_with_overrides(file, other_overrides));
+  change.set_keeps_other_allowances(!other_root.has_key("good_allowances"));
   return change;
 }
 

@@ -45,7 +45,7 @@ struct SettingsArguments {
   StatusOr<v1::Settings> parse_settings() const;
   // Also checks that a universe can have them, with defaults for the others.
   StatusOr<v1::Settings> load_settings() const;
-  // `good_allowances.7=0` changes one good, unlike a whole table.
+  // `good_allowances.7=0` changes one good, unlike a whole table. An empty table or list is reset.
   StatusOr<v1::ChangeSettings> parse_change() const;
   // For a universe that is restored from `backup_directory`.
   StatusOr<v1::Settings> load_restored_settings(const std::string& backup_directory) const;

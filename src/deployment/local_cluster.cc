@@ -88,10 +88,12 @@ Status LocalCluster::start() {
 
 Status LocalCluster::found_cluster() {
   const std::vector<AdminClient> nodes = directory_.make_admin_clients();
+  v1::ChangeSettings requested;
+  *requested.mutable_settings() = options_.settings;
+  for (const std::string& name : options_.empty_list_names) requested.add_reset_names(name);
   if (!options_.backup_directory.empty()) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(options_.backup_directory));
-    SUBSPACE_ASSIGN_OR_RETURN(const auto settings,
-                              merge_restored_settings(manifest.settings(), options_.settings));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto settings, merge_settings(manifest.settings(), requested));
     SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, settings));
     return found_named_cluster(&directory_, nodes, topology, [&](const internal::Topology& named) {
       return restore_backup(nodes, named, options_.backup_directory,
@@ -101,13 +103,13 @@ Status LocalCluster::found_cluster() {
   StatusOr<internal::Topology> topology = plan_new_universe(nodes, options_.settings);
   if (absl::IsAlreadyExists(topology.status())) {
     if (const auto unfinished = find_unfinished_topology(nodes)) {
-      SUBSPACE_RETURN_IF_ERROR(check_restart_settings(unfinished->settings(), options_.settings));
+      SUBSPACE_RETURN_IF_ERROR(check_restart_settings(unfinished->settings(), requested));
       return resume_initialization(nodes, *unfinished);
     }
     SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_cluster_member(nodes));
     SUBSPACE_ASSIGN_OR_RETURN(const auto stored,
                               member.get_message<internal::Topology>("/v1/cluster/topology"));
-    return check_restart_settings(stored.settings(), options_.settings);
+    return check_restart_settings(stored.settings(), requested);
   }
   SUBSPACE_RETURN_IF_ERROR(topology.status());
   if (options_.uses_legacy_formats) topology->clear_refuses_sole_growth();

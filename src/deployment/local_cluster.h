@@ -39,6 +39,8 @@ struct LocalClusterOptions {
 
   // The fields that are present override those of a backup, and must match an existing cluster.
   v1::Settings settings;
+  // The lists that are stated as empty, which `settings` cannot express.
+  std::vector<std::string> empty_list_names;
   // These three apply to a new cluster only.
   bool has_client_tls = true;
   // Creates it as versions before 0.4.0 did, so that `program` may be one of them.

@@ -9,6 +9,7 @@
 #include <google/protobuf/text_format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "common/check.h"
 #include "node/universe_rules.h"
 
 namespace subspace {
@@ -71,8 +72,9 @@ void add_other_allowances(const v1::Settings& stored, v1::Settings& requested) {
 
 Status change_suspended_offers(const v1::ChangeSettings& change, v1::Settings& settings) {
   auto& entries = *settings.mutable_suspended_offers();
-  // These bound the searches below.
+  // These also bound the searches below.
   SUBSPACE_RETURN_IF_ERROR(check_suspended_offers(entries));
+  SUBSPACE_RETURN_IF_ERROR(check_suspended_offers(change.remove_suspended_offers()));
   SUBSPACE_RETURN_IF_ERROR(check_suspended_offers(change.add_suspended_offers()));
   const auto find_entry = [&](const v1::SuspendedOffer& offer) {
     return std::ranges::find_if(entries, [&](const v1::SuspendedOffer& entry) {
@@ -117,15 +119,14 @@ StatusOr<v1::Settings> merge_settings(const v1::Settings& stored,
   return merged;
 }
 
-StatusOr<v1::Settings> merge_restored_settings(const v1::Settings& stored,
-                                               const v1::Settings& requested) {
-  v1::ChangeSettings change;
-  *change.mutable_settings() = requested;
-  return merge_settings(stored, change);
-}
-
-Status check_restart_settings(const v1::Settings& stored, const v1::Settings& requested) {
-  const auto change = describe_first_change(stored, requested);
+Status check_restart_settings(const v1::Settings& stored, const v1::ChangeSettings& requested) {
+  auto change = describe_first_change(stored, requested.settings());
+  for (const std::string& name : requested.reset_names()) {
+    const FieldDescriptor* field = v1::Settings::descriptor()->FindFieldByName(name);
+    SUBSPACE_CHECK(field != nullptr && field->is_repeated());
+    if (v1::Settings::GetReflection()->FieldSize(stored, field) > 0)
+      change = fmt::format("setting {} is empty, unlike the universe's", name);
+  }
   if (!change) return absl::OkStatus();
   return absl::FailedPreconditionError(
       *change +

@@ -11,11 +11,7 @@ namespace subspace {
 // Fails if a universe with `stored` cannot continue with the result.
 StatusOr<v1::Settings> merge_settings(const v1::Settings& stored, const v1::ChangeSettings& change);
 
-// The settings of a universe that is restored from a backup with `stored`.
-StatusOr<v1::Settings> merge_restored_settings(const v1::Settings& stored,
-                                               const v1::Settings& requested);
-
-// A restart changes no setting.
-Status check_restart_settings(const v1::Settings& stored, const v1::Settings& requested);
+// A restart changes no setting. `requested.reset_names` has only the names of lists.
+Status check_restart_settings(const v1::Settings& stored, const v1::ChangeSettings& requested);
 
 }  // namespace subspace

@@ -58,9 +58,12 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
     return key.client_id() == command.client_id && key.request_id() == command.request_id &&
            !is_reusable;
   };
+  const uint64_t stored_version = topology.settings().settings_version();
   if (is_read || std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {
     v1::Reply success;
     *success.mutable_operator_result()->mutable_settings() = topology.settings();
+    // Stated also while it is zero, so that every copy of the result has it.
+    success.mutable_operator_result()->mutable_settings()->set_settings_version(stored_version);
     change->is_decided = !is_read;
     return switch_shards(change, success);
   }
@@ -70,6 +73,15 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
     return change->on_reply(make_error_reply(
         make_error(v1::OUTCOME_UNKNOWN, "the outcome of request_id {} is no longer recorded",
                    command.request_id)));
+  }
+  if (const v1::Settings& requested = command.request.change_settings().settings();
+      requested.has_settings_version() && requested.settings_version() != stored_version) {
+    return switch_shards(
+        change, make_error_reply(make_error(
+                    v1::STALE,
+                    "settings_version {} differs from the universe's {}; read the settings again, "
+                    "or send only those that change",
+                    requested.settings_version(), stored_version)));
   }
   const StatusOr<v1::Settings> settings =
       merge_settings(topology.settings(), command.request.change_settings());
@@ -84,6 +96,7 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
   internal::ReplaceSettings& replacement = *request.mutable_replace_settings();
   replacement.set_base_settings_version(topology.settings_version());
   *replacement.mutable_settings() = *settings;
+  replacement.mutable_settings()->set_settings_version(stored_version + 1);
   replacement.mutable_request_key()->set_client_id(command.client_id);
   replacement.mutable_request_key()->set_request_id(command.request_id);
   replacement.mutable_request_key()->set_cluster_time(node_.clock.get_time().value);

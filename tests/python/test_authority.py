@@ -54,9 +54,11 @@ def test_invalid_site_is_refused(admin, tmp_path):
 
 
 def test_empty_list_of_sites_is_not_ignored(admin):
-    error = admin.run_command("settings", "set", "launch_sites=[]", "max_burn_ms=5000", exit_code=1)
-    assert "settings reset launch_sites" in error
-    assert admin.call_operator("change_settings")["settings"]["max_burn_ms"] == 120_000
+    sites = admin.call_operator("change_settings")["settings"]["launch_sites"]
+    assert len(sites) == 2
+    admin.run_command("settings", "set", "launch_sites=[]")
+    assert admin.call_operator("change_settings")["settings"]["launch_sites"] == []
+    admin.call_operator("change_settings", settings={"launch_sites": sites})
 
 
 @pytest.mark.parametrize("key", ["launch_sites", "launchSites"])

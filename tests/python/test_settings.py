@@ -1,6 +1,7 @@
 """Settings of a running cluster, through the CLI, the HTTP API and the SDK."""
 
 import asyncio
+import copy
 import itertools
 import subprocess
 from pathlib import Path
@@ -129,3 +130,66 @@ def test_assignment_to_one_good_keeps_the_others(admin: AdminApi, tmp_path: Path
     admin.run_command("settings", "set", "--file", tmp_path / "goods.toml")
     assert get_allowances() == {2: "20"}
     admin.run_command("settings", "reset", "good_allowances")
+
+
+def test_empty_table_in_a_file_removes_the_allowances(admin: AdminApi, tmp_path: Path) -> None:
+    path = tmp_path / "goods.toml"
+    path.write_text("max_blocked_players = 9\n[good_allowances]\n")
+    for assignments, expected_ids in (([], []), (["good_allowances.2=20"], [2])):
+        admin.run_command("settings", "set", "good_allowances.1=10")
+        admin.run_command("settings", "set", "--file", path, *assignments)
+        settings = admin.call_operator("change_settings")["settings"]
+        assert [entry["good_id"] for entry in settings["good_allowances"]] == expected_ids
+        assert settings["max_blocked_players"] == 9
+    admin.run_command("settings", "reset", "good_allowances")
+
+
+async def test_empty_table_applies_to_a_restore_and_fails_a_restart(tmp_path: Path) -> None:
+    original, restored = (SingleNode(PROGRAM, tmp_path / name) for name in ("original", "restored"))
+    backup, path = tmp_path / "backup", tmp_path / "goods.toml"
+    path.write_text("[good_allowances]\n")
+    with original.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--setting", "good_allowances.1=10"):
+        subprocess.check_call(
+            [PROGRAM, "backup", "create", "--cluster", original.directory, backup])
+    with restored.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--restore", backup, "--settings", path):
+        async with restored.make_client(1) as player:
+            assert not player.welcome.settings.good_allowances
+    restart = subprocess.run(
+        [PROGRAM, "cluster", "up", "--cluster", original.directory, "--settings", path],
+        capture_output=True, text=True, timeout=120)
+    assert restart.returncode == 1 and "setting good_allowances is empty" in restart.stderr
+
+
+@pytest.mark.parametrize("name, entries", [
+    ("suspended_offers", [{"station_id": "0", "offer_id": number} for number in (1, 2)]),
+    ("good_allowances", [{"good_id": number, "daily_allowance": "5"} for number in (1, 2)]),
+    ("launch_sites", [{"body_id": 4, "radius_m": number} for number in (1, 2)])])
+def test_stale_copy_of_the_settings_undoes_no_change(
+    admin: AdminApi, name: str, entries: list[dict[str, object]]
+) -> None:
+    for entry_count in 1, 2:
+        stale = admin.call_operator("change_settings")["settings"]
+        current = admin.call_operator(
+            "change_settings", settings={name: entries[:entry_count]})["settings"]
+        status, text = admin.send_request(
+            "/v1/operator/change_settings", {"settings": stale | {"max_page_size": 999}})
+        assert status == 409 and f"settings_version {stale['settings_version']} differs" in text
+        assert admin.call_operator("change_settings")["settings"] == current
+    changed = admin.call_operator(
+        "change_settings", settings=current | {"max_page_size": 999})["settings"]
+    assert (len(changed[name]), changed["max_page_size"]) == (2, 999)
+    admin.run_command("settings", "reset", name, "max_page_size")
+
+
+async def test_stale_copy_from_an_sdk_is_refused_in_a_new_universe(tmp_path: Path) -> None:
+    node = SingleNode(PROGRAM, tmp_path / "node")
+    with node.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--setting", "shard_count=2"):
+        async with node.make_client() as operator:
+            copies = [(await operator.call_operator(v1.ChangeSettings())).settings,
+                      copy.deepcopy(operator.welcome.settings)]
+            await operator.send(v1.ChangeSettings(settings=v1.Settings(max_warp_rate=10)))
+            for settings in copies:
+                with pytest.raises(RequestError, match="STALE.*settings_version 0 differs"):
+                    await operator.send(v1.ChangeSettings(settings=settings))
+            await operator.wait_until(lambda: operator.welcome.settings.max_warp_rate == 10)
+            await operator.send(v1.ChangeSettings(settings=operator.welcome.settings))

@@ -215,6 +215,50 @@ async def test_suspension_reaches_a_buyer_behind_the_stations_newest_version(tmp
             assert [goods.quantity for goods in cargo] == [40, 21]
 
 
+async def test_relaunch_omits_the_suspended_offers(plaintext_cluster):
+    admin = AdminApi(plaintext_cluster)
+    other_offer = v1.Offer(offer_id=3, gives=OFFER.gives)
+    station = make_landed_vessel(kind=v1.VESSEL_KIND_STATION)
+    async with (log_in_players(plaintext_cluster, 1) as (buyer,),
+                make_client(plaintext_cluster, admin.token) as operator):
+        shop, other_shop = (await operator.call_operator(v1.CreateVessels(vessels=2 * [
+            v1.ImportedVessel(vessel=station, vendor_offers=[OFFER, other_offer])]))).vessel_ids
+        admin.run_command("vendor", "suspend", 1, "--station", shop)
+        admin.run_command("vendor", "suspend", 3, "--station", other_shop)
+        (copy_id,) = (await operator.call_operator(
+            v1.Relaunch(vessel_id=shop, sequence=1))).vessel_ids
+        ship = await buyer.launch(make_landed_vessel(cargo=[v1.Goods(good_id=ORE, quantity=30)]))
+        assert await get_refusal(buyer.purchase(ship, copy_id, OFFER)) == v1.NOT_FOUND
+        await buyer.purchase(ship, copy_id, other_offer)
+
+
+def test_only_an_offer_that_exists_or_existed_can_be_suspended(plaintext_cluster, tmp_path):
+    admin, path = AdminApi(plaintext_cluster), tmp_path / "offers.jsonl"
+    (station,) = admin.call_operator(
+        "create_vessels", vessels=[make_imported_vessel(kind="VESSEL_KIND_STATION")])["vessel_ids"]
+    for offer_id in 901, 902:
+        offer = {"offer_id": offer_id, "gives": [{"good_id": 1, "quantity": 1}]}
+        path.write_text(json.dumps(offer))
+        admin.run_command("vendor", "set", station, path)
+    for options in ["--station", station], ["--all-stations"]:
+        assert "a vendor offer with offer_id 911" in admin.run_command(
+            "vendor", "suspend", 911, *options, exit_code=1)
+        for offer_id in 901, 902:
+            admin.run_command("vendor", "suspend", offer_id, *options)
+            admin.run_command("vendor", "suspend", offer_id, *options, "--undo")
+
+
+def test_empty_entry_ends_no_suspension(plaintext_cluster):
+    admin = AdminApi(plaintext_cluster)
+    settings = admin.call_operator(
+        "change_settings", add_suspended_offers=[{"offer_id": 0}])["settings"]
+    status, text = admin.send_request(
+        "/v1/operator/change_settings", {"remove_suspended_offers": [{}]})
+    assert status == 400 and "lacks offer_id" in text
+    assert admin.call_operator("change_settings")["settings"] == settings
+    admin.call_operator("change_settings", remove_suspended_offers=[{"offer_id": 0}])
+
+
 def test_vendor_commands_refuse_invalid_input(plaintext_cluster, tmp_path):
     admin, path = AdminApi(plaintext_cluster), tmp_path / "offers.jsonl"
     station, ship = admin.call_operator("create_vessels", vessels=[

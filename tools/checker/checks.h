@@ -35,6 +35,9 @@ void check_detach_position(const Run& run, const Version& detach, uint64_t host_
 // Whether the retained `event` has the pose, payload, definition, partner and vendor offers that
 // `request` asks for.
 bool matches_station_fields(const Version& event, const v1::Request& request);
+// False if `request` is an operator's rename, and `event` changes a name other than its target's.
+bool keeps_other_names(const Version& event, v1::VesselAttributes before,
+                       const v1::Request& request);
 // What one event may change of a vessel's modules, pose and vendor offers.
 void check_station_fields(const Version& event, const v1::VesselAttributes& before,
                           Findings& findings);

@@ -135,29 +135,38 @@ bool are_lists_equal(const google::protobuf::RepeatedPtrField<Message>& first,
   return std::ranges::equal(first, second, are_equal<Message>);
 }
 
-// An operator's rename changes one name: the vessel's, or that of the requested module.
-void apply_module_rename(const Version& event, v1::VesselAttributes& before) {
-  const v1::VesselAttributes& after = event.message->attributes();
-  if (before.name() != after.name()) return;
+// An operator's rename changes one name: that of `module_id`, or the vessel's if that is zero.
+// Returns whether `after` has the resulting names.
+bool apply_module_rename(uint64_t module_id, const v1::VesselAttributes& after,
+                         v1::VesselAttributes& before) {
+  if (module_id == 0) before.set_name(after.name());
   for (int index = 0; index < std::min(before.modules_size(), after.modules_size()); ++index) {
     v1::Module& module = *before.mutable_modules(index);
-    if (module.name() == after.modules(index).name()) continue;
-    if (event.write == nullptr || !event.write->is_acknowledged() ||
-        module.module_id() == static_cast<const SentRequest*>(event.write)
-                                  ->content.operator_request()
-                                  .rename_vessel()
-                                  .module_id()) {
-      module.set_name(after.modules(index).name());
-    }
-    return;
+    if (module.module_id() == module_id) module.set_name(after.modules(index).name());
   }
+  return before.name() == after.name() && std::ranges::equal(before.modules(), after.modules(), {},
+                                                             &v1::Module::name, &v1::Module::name);
+}
+
+// The requested module_id. Without a recorded request, that of the first name that differs.
+uint64_t get_rename_target(const Version& event, const v1::VesselAttributes& before) {
+  if (event.write != nullptr) {
+    const v1::Request& request = static_cast<const SentRequest*>(event.write)->content;
+    return request.operator_request().rename_vessel().module_id();
+  }
+  const auto module = std::ranges::mismatch(before.modules(), event.message->attributes().modules(),
+                                            {}, &v1::Module::name, &v1::Module::name)
+                          .in1;
+  return module == before.modules().end() ? 0 : module->module_id();
 }
 
 bool has_expected_modules(const Version& event, v1::VesselAttributes before) {
   const v1::VesselAttributes& after = event.message->attributes();
   if (event.kind == v1::WRITE_KIND_MERGE || event.kind == v1::WRITE_KIND_SPLIT) return true;
-  if (event.kind == v1::WRITE_KIND_RENAME && event.message->actor_id() == 0)
-    apply_module_rename(event, before);
+  if (event.kind == v1::WRITE_KIND_RENAME && event.message->actor_id() == 0 &&
+      !apply_module_rename(get_rename_target(event, before), after, before)) {
+    return false;
+  }
   for (v1::Module& module : *before.mutable_modules()) {
     if (module.owner_id() == before.owner_id()) {
       module.set_owner_id(after.owner_id());
@@ -169,6 +178,13 @@ bool has_expected_modules(const Version& event, v1::VesselAttributes before) {
 }
 
 }  // namespace
+
+bool keeps_other_names(const Version& event, v1::VesselAttributes before,
+                       const v1::Request& request) {
+  return !request.operator_request().has_rename_vessel() ||
+         apply_module_rename(request.operator_request().rename_vessel().module_id(),
+                             event.message->attributes(), before);
+}
 
 bool matches_station_fields(const Version& event, const v1::Request& request) {
   const v1::VesselVersion& message = *event.message;

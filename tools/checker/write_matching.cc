@@ -360,13 +360,21 @@ class WriteMatcher {
     std::ranges::copy_if(vessel.requests, std::back_inserter(candidates), [](const auto* sent) {
       return sent->is_unknown() || (sent->player_id == 0 && sent->is_acknowledged());
     });
+    const v1::VesselVersion* last_message = nullptr;
     for (Version& version : vessel.versions) {
+      const v1::VesselVersion* previous = last_message;
+      if (version.message != nullptr) last_message = version.message;
       if (version.write != nullptr || !version.is_event()) continue;
       const auto matches = [&](const SentRequest* sent) { return matches_request(version, *sent); };
+      // A rename to the current name also matches the event of a rename with another target.
+      auto found = std::ranges::find_if(candidates, [&](const SentRequest* sent) {
+        return previous != nullptr && matches(sent) &&
+               keeps_other_names(version, previous->attributes(), sent->content);
+      });
+      if (found == candidates.end()) found = std::ranges::find_if(candidates, matches);
       if (version.sequence == 1) {
         match_unknown_creation(vessel, version);
-      } else if (const auto found = std::ranges::find_if(candidates, matches);
-                 found != candidates.end()) {
+      } else if (found != candidates.end()) {
         const std::scoped_lock lock(shared_.mutex);
         // Several requests may match, so only the earliest send time is certain.
         version.write = &run_.inferred_requests.emplace_back(**found);

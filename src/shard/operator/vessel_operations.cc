@@ -34,6 +34,16 @@ Refusal rename_module(const v1::RenameVessel& request, v1::VesselAttributes& att
   return std::nullopt;
 }
 
+// A suspension names the station's id, so it does not apply to a relaunched copy.
+void remove_suspended_offers(const v1::Settings& settings, VesselId station,
+                             v1::VesselAttributes& attributes) {
+  auto& offers = *attributes.mutable_vendor_offers();
+  for (const v1::SuspendedOffer& entry : settings.suspended_offers()) {
+    const auto offer = std::ranges::find(offers, entry.offer_id(), &v1::Offer::offer_id);
+    if (entry.station_id() == station.value && offer != offers.end()) offers.erase(offer);
+  }
+}
+
 Slot get_first_slot(ShardId shard, uint32_t shard_count) {
   return Slot(((uint32_t{shard.value} << kSlotBits) + shard_count - 1) / shard_count);
 }
@@ -72,6 +82,8 @@ VesselId VesselOperations::relaunch_vessel(const v1::VesselVersion& retained,
   draft.attributes.clear_launcher_id();
   draft.attributes.clear_definition_hash();
   draft.set_definition(definition);
+  if (context_.rules.supports_vendor_offers)
+    remove_suspended_offers(context_.settings, VesselId(retained.vessel_id()), draft.attributes);
   return append_new_vessel(std::move(draft));
 }
 

@@ -47,6 +47,24 @@ class MergeTest : public CheckerTest {
     return versions_.back();
   }
 
+  // The operator renames `module_id` of vessel 8. Its version has the last two names.
+  void add_rename(uint64_t module_id, const char* requested_name, const char* module_name,
+                  const char* vessel_name) {
+    TestVersion renamed = versions_.back();
+    ++renamed.sequence;
+    renamed.event = "write_kind: WRITE_KIND_RENAME state_age_ms: 1000";
+    renamed.attributes = fmt::format(
+        "modules {{ first_port: 1 port_count: 1 module_id: 7 owner_id: 1 name: '{}' }} name: '{}'",
+        module_name, vessel_name);
+    log_in(kOperator, 0);
+    call(kOperator,
+         fmt::format(
+             "operator_request {{ rename_vessel {{ vessel_id: 8 module_id: {} name: '{}' }} }}",
+             module_id, requested_name),
+         "operator_result {" + renamed.to_text() + "}");
+    versions_.push_back(renamed);
+  }
+
   std::vector<TestVersion> versions_;
 };
 
@@ -84,15 +102,28 @@ TEST_P(MergeTest, OnlyAnotherPlayersModulePreventsARemoval) {
 
 TEST_P(MergeTest, OperatorRenamesOnlyTheRequestedName) {
   add_host_half("module_id: 7 owner_id: 1");
-  TestVersion renamed = versions_.back();
-  renamed.sequence = 4;
-  renamed.event = "write_kind: WRITE_KIND_RENAME state_age_ms: 1000";
-  renamed.attributes = "modules { first_port: 1 port_count: 1 module_id: 7 owner_id: 1 name: 'a' }";
-  if (is_faulty()) renamed.attributes += " name: 'a'";
+  add_rename(7, "a", "a", is_faulty() ? "a" : "");
+  expect_violations({"write-rules"}, versions_);
+}
+
+TEST_P(MergeTest, RenameOfAModuleToItsCurrentNameKeepsTheVesselsName) {
+  add_host_half("module_id: 7 owner_id: 1");
+  add_rename(7, "", "", is_faulty() ? "b" : "");
+  expect_violations({"write-rules"}, versions_);
+}
+
+TEST_P(MergeTest, RenameOfAVesselToItsCurrentNameKeepsTheModulesName) {
+  add_host_half("module_id: 7 owner_id: 1");
+  add_rename(0, "", is_faulty() ? "b" : "", "");
+  expect_violations({"write-rules"}, versions_);
+}
+
+TEST_P(MergeTest, RenameThatWasNeverAppliedDoesNotClaimAnotherRename) {
+  add_host_half("module_id: 7 owner_id: 1");
   log_in(kOperator, 0);
-  call(kOperator, "operator_request { rename_vessel { vessel_id: 8 module_id: 7 name: 'a' } }",
-       "operator_result {" + renamed.to_text() + "}");
-  versions_.push_back(renamed);
+  call(kOperator, "operator_request { rename_vessel { vessel_id: 8 } }",
+       "error { code: OUTCOME_UNKNOWN }");
+  add_rename(7, "a", "a", is_faulty() ? "b" : "");
   expect_violations({"write-rules"}, versions_);
 }
 
