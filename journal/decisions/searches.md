@@ -71,6 +71,21 @@ In the first pair, two shrinking searches of each size were compared with brute 
 The short searches differ by noise. The long one takes a third to a half of the CPU, and **still misses 100 ms**. The largest item of its profile is `Conic::propagate`, for the first
 test of each entry that passes the probe of a four-minute arc, whatever the radius. A search is one job per node, so dividing its arcs among the query workers would cut its latency too.
 
+## The orbit's shape before its phase
+
+In the search of 12 hours, `Conic::propagate` and the setup for it took over 40% of the samples. A probe covers four minutes, so it passes any orbit that crosses the arc's plane within kilometres of its altitude, and
+for an eccentric one within hundreds. `SampledArc` has the searching vessel's arc as eight chords. It finds where they cross the other orbit's plane, and compares the two radii there, from one state and without Kepler's equation.
+
+One run each of 30 requests, 2 million vessels, at a load of 33 (before) and 46 (after) on 32 cores, with a profiler attached to the last row. Cells are the median and the slowest in ms.
+
+| approaches | before | after |
+|---|---|---|
+| 1 h, 10 km | 31, 71 | 12, 41 |
+| 3 h, 10 km | 62, 100 | 28, 57 |
+| 12 h, 100 km | 246, 657 | 99, 306 |
+
+The median is now at the aim, and **the slowest still misses it**. The index's SIMD filters are the largest part of what remains. They run over all vessels of a node, which answers for a third of them.
+
 ## Privacy
 
 Both flags are in the access policy, so they need no read of the owner's account, and have a history like any attribute. A gateway holds a second encoding without the cargo, and chooses

@@ -118,13 +118,16 @@ bool ApproachScan::may_approach(const Arc& arc, const PreparedTube& other) const
          radius_m_ + kContactToleranceM;
 }
 
-void ApproachScan::test_entry(const IndexEntry& entry, const Arc& arc,
+void ApproachScan::test_entry(const IndexEntry& entry, Arc& arc,
                               absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
   const PreparedTube& own = tubes_[arc.tube_index];
   const Motion& reference = entry.tube.reference;
   const bool is_static = reference.is_landed && own.get_tube().reference.is_landed;
   if ((is_static && arc.interval.start != own.get_tube().interval.start) || !is_eligible(entry))
     return;
+  if (!arc.samples) arc.samples.emplace(own, arc.interval);
+  cost += kOrbitTestCost / 16;
+  if (!arc.samples->may_meet_orbit(reference, radius_m_ + kContactToleranceM)) return;
   cost += kOrbitTestCost / 2;
   const PreparedTube other(system_, {reference, 0, query_.interval});
   if (!may_approach(arc, other)) return;

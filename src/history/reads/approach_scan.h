@@ -1,9 +1,11 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "history/reads/queries.h"
 #include "history/tubes/index_scan.h"
+#include "index/sampled_arc.h"
 
 namespace subspace {
 
@@ -46,13 +48,15 @@ class ApproachScan final : public IndexScan {
     double probe_radius_m = std::numeric_limits<double>::infinity();
     UniverseTime middle_time;
     StateVector middle_state;
+    // Absent until an entry passes a probe.
+    std::optional<SampledArc> samples = std::nullopt;
   };
 
   void update_probes(Arc& arc) const;
   void shrink_radius();
   bool may_select(const IndexEntry& entry, BodyId body) const;
   bool may_approach(const Arc& arc, const PreparedTube& other) const;
-  void test_entry(const IndexEntry& entry, const Arc& arc,
+  void test_entry(const IndexEntry& entry, Arc& arc,
                   absl::FunctionRef<bool(const IndexEntry&)> is_eligible);
 
   const SolarSystem& system_;
