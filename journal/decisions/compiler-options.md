@@ -80,3 +80,6 @@ The load generator ends its nodes with SIGKILL, which loses their profiles. Clan
 the counters to a file, and worked on a trivial program. With one indirect call the file cannot be merged
 ("truncated profile data"), because call targets are written only at exit. We kept those targets, and
 start each node through a wrapper that takes the signal instead.
+
+We suspected that the training, which has no crowd and no replay of one, left the hot code of `combined` optimized for size. Of the samples in our own functions during its last phase, 89% were in functions that the
+training counts as hot, 2.5% in warm ones, 2% in cold ones, which look inlined, and the rest could not be matched. So the training stays as it is.
