@@ -19,4 +19,5 @@ The C++ SDKs of a7f2478 and 303b1f4 were not run.
 | 303b1f4 | 1,180, 3,275, 1,180 | 381, 1,041, 379 | 20,878, 482, 74, 0 | passes |
 | 3f07c25 | 1,190, 3,299, 1,190 | 373, 1,019, 371 | 20,893, 464, 77, 0 | passes |
 
-These are from commit 6176b766. No run found a defect.
+These are from commit 6176b766. No run found a defect. One later run of the drill failed by its own error: it looked up an update by the sequence in its reply, which the protocol
+defines as zero for an acknowledged retry. It now finds updates by their payloads. Given the final ledger instead of the backup's, its check of the restore fails, as it must.

@@ -68,8 +68,9 @@ class Ledger:
 
     ship_ids: dict[int, int] = field(default_factory=dict)
     station_ids: list[int] = field(default_factory=list)
+    # The vessel id and sequence by payload. The sequence is zero if a retry was acknowledged.
+    updates: dict[bytes, tuple[int, int]] = field(default_factory=dict)
     # By vessel id and sequence.
-    payloads: dict[tuple[int, int], bytes] = field(default_factory=dict)
     write_kinds: dict[tuple[int, int], int] = field(default_factory=dict)
     texts: dict[int, str] = field(default_factory=dict)
     times: dict[int, int] = field(default_factory=dict)
@@ -93,7 +94,7 @@ async def play(player: Client, ledger: Ledger) -> None:
                 is_docked = False
             await player.take_control(ship)
             result = await player.update(ship, v1.VesselState(motion=MOTION, payload=text.encode()))
-            ledger.payloads[ship, result.sequence] = text.encode()
+            ledger.updates[text.encode()] = ship, result.sequence
             ledger.update_counts[player.player_id] += 1
             ledger.texts[(await player.send_chat(CHANNEL, text)).sequence] = text
             if player.player_id == WARPER_ID:
@@ -135,11 +136,13 @@ async def check_histories(operator: Client, ledger: Ledger) -> None:
     histories = [await list_versions(operator, vessel_id) for vessel_id in vessel_ids]
     versions = {(version.vessel_id, version.sequence): version
                 for history in histories for version in history}
-    assert {key: versions[key].state.payload for key in ledger.payloads} == ledger.payloads
     assert {key: versions[key].write_kind for key in ledger.write_kinds} == ledger.write_kinds
-    payloads = [version.state.payload for version in versions.values()
-                if version.write_kind == v1.WRITE_KIND_UPDATE]
-    assert len(set(payloads)) == len(payloads), "an update took effect twice"
+    updates = [(version.state.payload, key) for key, version in versions.items()
+               if version.write_kind == v1.WRITE_KIND_UPDATE]
+    keys = dict(updates)
+    assert len(keys) == len(updates), "an update took effect twice"
+    for payload, (vessel_id, sequence) in ledger.updates.items():
+        assert keys[payload] == (vessel_id, sequence or keys[payload][1])
     quantity = sum(goods.quantity for history in histories
                    for goods in history[-1].attributes.cargo)
     assert quantity == STOCK * len(ledger.station_ids), f"the universe has {quantity} goods"
@@ -172,7 +175,7 @@ async def check_universe(nodes: Nodes, players: list[Client], ledger: Ledger) ->
     await check_chat(players[0], ledger)
     for player in players:
         await check_player(player, ledger)
-    print(f"{len(ledger.payloads)} updates, {len(ledger.write_kinds)} two-vessel writes and "
+    print(f"{len(ledger.updates)} updates, {len(ledger.write_kinds)} two-vessel writes and "
           f"{len(ledger.texts)} messages read back", flush=True)
 
 
