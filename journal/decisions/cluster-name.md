@@ -20,3 +20,7 @@ also keeps two empty nodes from continuing from the third disk.
 **Not covered.** A founding with `--url` has no directory that could know that the name was used before.
 
 **Changed tests.** Three tests expected that a node joins neither of two clusters. They now expect that it joins its own, and never the other.
+
+**A disk of a release passed under any name.** The check at the start skipped a topology without a name, although its id stands for one everywhere else. After a restore from the same
+cluster directory, the former disk of an upgraded one-node cluster therefore served the earlier epoch. It is now refused, and the error states the id.
+`test_released_disk_does_not_serve_under_the_name_of_a_restored_cluster` fails without that. The other test of a released disk had relied on the gap, and now has no `cluster_name`, like a released configuration.

@@ -58,12 +58,12 @@ Status make_fixed_key_error(std::string_view key, const auto& value, const auto&
 
 Status check_cluster_name(const NodeConfig& config, const internal::Topology& topology) {
   const std::string& name = config.node.join_policy.cluster_name;
-  if (name.empty() || topology.cluster_name().empty() || name == topology.cluster_name())
-    return absl::OkStatus();
+  const std::string stored_name = get_cluster_name(topology);
+  if (name.empty() || name == stored_name) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("cluster_name \"{}\" differs from \"{}\", whose data {} holds; correct the key, "
                   "or move the directory aside",
-                  name, topology.cluster_name(), config.data_directory.string()));
+                  name, stored_name, config.data_directory.string()));
 }
 
 bool has_recovered_replicas(Node& node) {

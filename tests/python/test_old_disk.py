@@ -95,14 +95,29 @@ async def test_disk_from_before_the_growth_loses_no_write(hosts, tmp_path, is_ma
             assert (await player.get_vessel(vessel_id)).version.attributes.name == SHIP.name
 
 
-def test_released_disk_serves_only_once_the_operator_has_confirmed_it(hosts, tmp_path):
+def install_released_disk(hosts, directory):
+    """Returns the stopped node and its configuration file, which still names another cluster."""
     [node] = hosts.manifest["nodes"]
     hosts.kill_nodes([node])
-    shutil.unpack_archive(get_archive_path("303b1f4"), tmp_path / "release")
-    replace_directory(node["data_directory"], tmp_path / "release/data")
+    shutil.unpack_archive(get_archive_path("303b1f4"), directory)
+    replace_directory(node["data_directory"], directory / "data")
     config_file = Path(node["config_file"])
+    config_file.write_text(config_file.read_text().replace(f'machine = "{node["machine"]}"', ""))
+    return node, config_file
+
+
+def test_released_disk_does_not_serve_under_the_name_of_a_restored_cluster(hosts, tmp_path):
+    node, config_file = install_released_disk(hosts, tmp_path / "release")
+    config_file.write_text("is_sole_data_node = true\n" + config_file.read_text())
+    hosts.start_nodes([node])
+    assert hosts.processes[1].wait(20) == 1
+    assert "cluster_name" in (hosts.directory / "node1.log").read_text()
+
+
+def test_released_disk_serves_only_once_the_operator_has_confirmed_it(hosts, tmp_path):
+    node, config_file = install_released_disk(hosts, tmp_path / "release")
     config_file.write_text(
-        config_file.read_text().replace(f'machine = "{node["machine"]}"', "")
+        config_file.read_text().replace(f'cluster_name = "{hosts.manifest["cluster_name"]}"', "")
         + "[replication]\nsole_start_delay_s = 0\n")
     hosts.start_nodes([node])
     wait_until(lambda: hosts.is_listening(node))
