@@ -655,3 +655,12 @@ Listed by their author; nobody else has read them yet.
 | `PERMISSION_DENIED` is accepted for a purchase whose offer may be suspended, and an operator's rename may change the requested module's name. | New rules, and as strict without those requests. |
 | The simulator's operator suspends offers and renames modules. | All seeds now mean other runs. |
 | `AnswersEqualBruteForceBeforeAndAfterARestart` has four more searches, with a limit of 2. | Its bound on the count still covers the first six only. |
+
+## Old disks and merged reports
+
+Listed by their author.
+
+| change | intent |
+|---|---|
+| `test_released_disk_serves_only_once_the_operator_has_confirmed_it` removes `cluster_name` from its configuration. | The same assertions. It had run a released disk under another cluster's name, which [is now refused](../decisions/cluster-name.md), and has a test of its own. |
+| `merge --record` needs `--sample` for the weaker check. | Stricter. |
