@@ -25,6 +25,7 @@
 | [client-core](decisions/client-core.md) | One client core, and how it codes messages |
 | [loop-stalls](decisions/loop-stalls.md) | What stalls the loops in `combined_machine_loss` |
 | [python-on-the-core](decisions/python-on-the-core.md) | The Python SDK on the core, and zstd in the core |
+| [portable-python](decisions/portable-python.md) | A Python wheel for every platform, translated from WebAssembly |
 | [client-failover](decisions/client-failover.md) | Client failover |
 | [client-transport](decisions/client-transport.md) | The transport to clients |
 | [cluster-copies](decisions/cluster-copies.md) | A copy of a cluster beside the original |

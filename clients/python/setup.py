@@ -7,7 +7,7 @@ from pathlib import Path
 from setuptools import setup
 
 directory = Path(__file__).resolve().parent
-if not any(directory.glob("subspace/*subspace_core.*")):
+if not any(directory.glob("subspace/*_core.*")):
     raise SystemExit(f"{directory}/subspace lacks libsubspace_core.so: run `make build` first, or "
                      "install a wheel from `make sdks`")
 subprocess.run([directory / "generate"], check=True)

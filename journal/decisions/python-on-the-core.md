@@ -43,8 +43,7 @@ The expected failure in `test_tracked_removal` patched one of these classes to a
 ## Platforms
 
 - **Wheels** for x86-64 Linux and Windows. The second is tested with conda-forge's Python for Windows, under Wine. On Windows `time.monotonic()` has steps of 16 ms, against a stamp's margin of 2 ms, so the SDK reads `perf_counter()`.
-- **WebAssembly** under wasmtime would have kept one wheel for all platforms. Neither Debian nor our conda-forge mirror has that runtime or its Python binding, so it could not be tested, and was not written.
-  macOS and ARM keep the SDK of 3f07c25, whose tutorial I ran against this server.
+- Every other platform gets the [portable wheel](portable-python.md).
 - `pip install ./clients/python` packs the library that `make build` has put into the package. Tests and tools import the package from the source tree as before.
 
 ## zstd in the core

@@ -13,6 +13,7 @@ from paths import BUILD_DIRECTORY, REPOSITORY
 
 BUILD_ROOT = REPOSITORY / "build"
 WITH_TOOLS = REPOSITORY / "scripts/with-sdk-tools"
+PORTABLE_PYTHON_DIRECTORY = BUILD_ROOT / "drivers/python-portable"
 _CSHARP_DRIVER = BUILD_ROOT / "dotnet/bin/Driver/release/Driver.dll"
 
 
@@ -78,9 +79,9 @@ def make_browser_launcher(is_hidden):
     return launch
 
 
-def make_python_launcher(*flags):
+def make_python_launcher(*flags, package_directory=REPOSITORY / "clients/python"):
     return make_launcher(sys.executable, REPOSITORY / "tests/conformance/drivers/python_driver.py",
-                         *flags, PYTHONPATH=str(REPOSITORY / "clients/python"))
+                         *flags, PYTHONPATH=str(package_directory))
 
 
 _TYPESCRIPT = {"uses_websocket": True, "controls_by_websocket": True}
@@ -99,4 +100,5 @@ SDKS = [
     Sdk("python", make_python_launcher()),
     Sdk("python-plain-updates", make_python_launcher("--plain-updates")),
     Sdk("python-websocket", make_python_launcher(), uses_websocket=True),
+    Sdk("python-portable", make_python_launcher(package_directory=PORTABLE_PYTHON_DIRECTORY)),
 ]

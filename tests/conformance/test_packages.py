@@ -76,6 +76,13 @@ def install_wheel(directory):
     return install_python_package(directory, package)
 
 
+def install_portable_wheel(directory):
+    (package,) = PACKAGE_DIRECTORY.glob("subspace-*-any.whl")
+    command = install_python_package(directory, package)
+    assert not [*directory.glob("lib/*/site-packages/subspace/*subspace_core.*")]
+    return command
+
+
 def install_windows_wheel(directory):
     """For Windows' Python under Wine. Debian's copies of the dependencies are pure Python there."""
     for module in (google.protobuf, pip, websockets):
@@ -98,8 +105,9 @@ def install_windows_wheel(directory):
     (install_core_package, "tcp://", "client_address"),
     (install_cpp_sdk, "", "client_address"),
     (install_wheel, "", "client_address"),
+    (install_portable_wheel, "", "client_address"),
     (install_windows_wheel, "", "client_address")],
-    ids=["npm", "nuget", "unity", "core", "cpp", "python", "python-windows"])
+    ids=["npm", "nuget", "unity", "core", "cpp", "python", "python-portable", "python-windows"])
 async def test_first_flight_survives_a_kill(install, url_prefix, address_key, tmp_path):
     command = install(tmp_path)
     # Without redirects, both players stay on the first node that accepts them.
