@@ -21,10 +21,13 @@ class ShardObserver {
   virtual void on_shard_opened(ShardId shard, ReadableShard& replica) = 0;
   virtual void on_shard_closed(ShardId shard) = 0;
 
-  // A hint that `vessel` is about to be written.
+  // A hint that `vessel` is about to be written. Stages after the second concern only the vessels
+  // that the observer streams.
   virtual void prefetch_vessel(VesselId /*vessel*/, PrefetchStage /*stage*/) const {}
-  // `version` has just become its vessel's head. For an update, `previous` is the former head;
-  // otherwise it is null. `band` is null, or the result of make_orbit_band() for `version`.
+  virtual bool is_streamed(VesselId /*vessel*/) const { return true; }
+  // `version` has just become its vessel's head. For an update of a vessel that is streamed,
+  // `previous` is the former head. It is null for an event. `band` is null, or the result of
+  // make_orbit_band() for `version`.
   virtual void on_version_appended(ShardId shard, const VersionPtr& version,
                                    const VersionFields* previous, const OrbitBand* band) = 0;
   // Ends every entry, empty ones included.

@@ -44,21 +44,29 @@ struct GridCells {
 }  // namespace
 
 void BandTable::prefetch_band(VesselId vessel, PrefetchStage stage) const {
-  if (stage == 0) return addresses_.prefetch(vessel);
-  if (const Address* address = stage == 1 ? addresses_.find(vessel) : nullptr)
-    prefetch_object(&shells_[address->shell_index].bands[address->row_index]);
+  if (stage == 0) return entries_.prefetch(vessel);
+  if (const Entry* entry = stage == 1 ? entries_.find(vessel) : nullptr)
+    prefetch_object(&shells_[entry->address.shell_index].bands[entry->address.row_index]);
 }
 
 void BandTable::extend_band(VesselId vessel, const OrbitBand& band) {
-  const Address* address = addresses_.find(vessel);
-  if (address == nullptr) return insert_vessel(vessel, band);
-  Shell& shell = shells_[address->shell_index];
-  OrbitBand& stored_band = shell.bands[address->row_index];
-  stored_band.extend(band);
-  if (GridCells(stored_band).key == shell.key) return;
-  const OrbitBand extended_band = stored_band;
-  erase_vessel(vessel);
-  insert_vessel(vessel, extended_band);
+  const Entry* entry = entries_.find(vessel);
+  if (entry == nullptr) return insert_vessel(vessel, band);
+  OrbitBand extended_band = entry->band;
+  extended_band.extend(band);
+  replace_band(vessel, extended_band);
+}
+
+void BandTable::replace_band(VesselId vessel, const OrbitBand& band) {
+  if (Entry* entry = entries_.find(vessel)) {
+    Shell& shell = shells_[entry->address.shell_index];
+    if (GridCells(band).key == shell.key) {
+      shell.bands[entry->address.row_index] = entry->band = band;
+      return;
+    }
+    erase_vessel(vessel);
+  }
+  insert_vessel(vessel, band);
 }
 
 void BandTable::insert_vessel(VesselId vessel, const OrbitBand& band) {
@@ -70,21 +78,16 @@ void BandTable::insert_vessel(VesselId vessel, const OrbitBand& band) {
         {cells.get_min_distance(), cells.get_max_distance(), entry->second});
   }
   Shell& shell = shells_[entry->second];
-  addresses_[vessel] = {entry->second, static_cast<uint32_t>(shell.bands.size())};
+  entries_[vessel] = {{entry->second, static_cast<uint32_t>(shell.bands.size())}, band};
   shell.bands.push_back(band);
   shell.vessels.push_back(vessel);
 }
 
-void BandTable::clear_band(VesselId vessel) {
-  const Address& address = *addresses_.find(vessel);
-  shells_[address.shell_index].bands[address.row_index] = {};
-}
-
 void BandTable::erase_vessel(VesselId vessel) {
-  const Address address = *addresses_.find(vessel);
+  const Address address = entries_.find(vessel)->address;
   auto& [bands, vessels, key] = shells_[address.shell_index];
-  addresses_[vessels.back()] = address;
-  addresses_.erase(vessel);
+  entries_[vessels.back()].address = address;
+  entries_.erase(vessel);
   bands[address.row_index] = bands.back();
   vessels[address.row_index] = vessels.back();
   bands.pop_back();

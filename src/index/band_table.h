@@ -16,16 +16,21 @@ class BandTable {
   explicit BandTable(const SolarSystem& system)
       : system_(system), ranges_by_body_(system.get_bodies().size() + 1) {}
 
-  size_t get_size() const { return addresses_.get_size(); }
-  bool contains(VesselId vessel) const { return addresses_.find(vessel) != nullptr; }
+  size_t get_size() const { return entries_.get_size(); }
+  bool contains(VesselId vessel) const { return entries_.find(vessel) != nullptr; }
 
+  // Stage 0 suffices for covers_band(), and the changes need both stages.
   void prefetch_band(VesselId vessel, PrefetchStage stage) const;
+  // Whether the band of `vessel` contains `band`.
+  bool covers_band(VesselId vessel, const OrbitBand& band) const {
+    const Entry* entry = entries_.find(vessel);
+    return entry != nullptr && entry->band.contains(band);
+  }
 
   // Inserts `vessel` if it is absent.
   void extend_band(VesselId vessel, const OrbitBand& band);
-  // `vessel` is present. No query finds it until its band is extended again, which is cheaper than
-  // erasing and inserting it.
-  void clear_band(VesselId vessel);
+  // Inserts `vessel` too if it is absent.
+  void replace_band(VesselId vessel, const OrbitBand& band);
   // `vessel` is present.
   void erase_vessel(VesselId vessel);
   // Successive calls cycle through the table, which must not be empty.
@@ -57,6 +62,13 @@ class BandTable {
     uint32_t row_index;
   };
 
+  // With its key, it takes one cache line.
+  struct Entry {
+    Address address;
+    // The same as in the shell.
+    OrbitBand band;
+  };
+
   void insert_vessel(VesselId vessel, const OrbitBand& band);
 
   const SolarSystem& system_;
@@ -65,7 +77,7 @@ class BandTable {
   HashMap<uint64_t, uint32_t> shell_indexes_;
   // Index zero is for the bands that may be anywhere.
   std::vector<std::vector<ShellRange>> ranges_by_body_;
-  IdMap<VesselId, Address> addresses_;
+  IdMap<VesselId, Entry> entries_;
   Address next_chosen_address_{};
 };
 

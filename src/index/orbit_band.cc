@@ -10,15 +10,6 @@ namespace {
 // Covers rounding to floats, relative to a distance.
 constexpr double kRounding = 2e-6;
 
-float measure_tilt(const OrbitBand& first, const OrbitBand& second) {
-  float square = 0;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const float difference = first.normal[axis] - second.normal[axis];
-    square += difference * difference;
-  }
-  return std::sqrt(square);
-}
-
 }  // namespace
 
 bool may_meet_plane(const OrbitBand& band, const Probe& probe) {
@@ -38,7 +29,7 @@ void OrbitBand::extend(const OrbitBand& other) {
   start_ms = min_start_ms;
   min_distance_m = std::min(min_distance_m, other.min_distance_m);
   max_distance_m = std::max(max_distance_m, other.max_distance_m);
-  max_tilt = std::max(max_tilt, other.max_tilt + measure_tilt(*this, other));
+  max_tilt = std::max(max_tilt, other.max_tilt + std::sqrt(measure_squared_tilt(other)));
   margin_m = std::max(margin_m, other.margin_m + std::abs(other.height_m - height_m));
 }
 
@@ -78,6 +69,29 @@ OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, Unive
   band.min_distance_m = static_cast<float>(range.low * (1 - kRounding) - band.margin_m);
   band.max_distance_m = static_cast<float>(
       std::min<double>(range.high * (1 + kRounding) + band.margin_m, kUnbounded));
+  return band;
+}
+
+OrbitBand pad_orbit_band(OrbitBand band, const Motion& motion) {
+  constexpr double kBurnDurationS = 1;
+  // For the noise of a coasting vessel's states.
+  constexpr double kMinSpeedChangeMS = 0.1;
+  constexpr double kMaxRelativeChange = 0.005;
+  // A relative change of speed moves the opposite side of a circular orbit by this multiple.
+  constexpr float kApsisFactor = 4;
+  // For a vessel that drives, or changes its throttle.
+  constexpr float kPaddingM = 50;
+  if (band.body == BodyId()) return band;
+  const double speed_change_m_s =
+      norm(to_vector(motion.thrust_um_s2, 1e-6)) * kBurnDurationS + kMinSpeedChangeMS;
+  const double speed_m_s = norm(to_vector(motion.velocity_um_s, 1e-6));
+  const auto change = static_cast<float>(
+      motion.is_landed ? 0 : std::min(speed_change_m_s / speed_m_s, kMaxRelativeChange));
+  band.min_distance_m -= kApsisFactor * change * std::abs(band.min_distance_m) + kPaddingM;
+  band.max_distance_m =
+      std::min(band.max_distance_m * (1 + kApsisFactor * change) + kPaddingM, kUnbounded);
+  band.max_tilt += change;
+  band.margin_m += kPaddingM;
   return band;
 }
 

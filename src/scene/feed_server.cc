@@ -85,6 +85,10 @@ void FeedServer::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
   components_->context.matcher.prefetch_vessel(vessel, stage);
 }
 
+bool FeedServer::is_streamed(VesselId vessel) const {
+  return components_->context.members.find_first_member(vessel) != nullptr;
+}
+
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
                                      const VersionFields* previous, const OrbitBand* band) {
   FeedServerContext& context = components_->context;

@@ -19,6 +19,7 @@ class FeedServer final : public ShardObserver, private PeerHandler {
   void on_shard_opened(ShardId shard, ReadableShard& replica) override;
   void on_shard_closed(ShardId shard) override;
   void prefetch_vessel(VesselId vessel, PrefetchStage stage) const override;
+  bool is_streamed(VesselId vessel) const override;
   void on_version_appended(ShardId shard, const VersionPtr& version, const VersionFields* previous,
                            const OrbitBand* band) override;
   void on_entry_applied(ShardId shard) override;

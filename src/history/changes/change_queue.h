@@ -18,6 +18,10 @@ class ReadableShard;
 struct QueuedUpdate {
   ReadableShard* shard;
   HeadUpdate update;
+  // The reader sets these two. Whether a later update of the entry has the same vessel and stamp,
+  // so that this one is never in effect, and whether an earlier one has.
+  bool is_overwritten = false;
+  bool overwrites = false;
 };
 
 // What the writer of a node's history did in one iteration of its loop. It ends between entries.

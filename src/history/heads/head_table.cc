@@ -12,10 +12,11 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 8;
 
-// From the reference counts, which std::make_shared() puts before the object, up to the fields of
-// events.
+// std::make_shared() puts the reference counts directly before the object.
+constexpr size_t kCountBytes = 8;
+
+// From the reference counts up to the fields of events.
 void prefetch_version(const VersionPtr& version) {
-  constexpr size_t kCountBytes = 8;
   const char* start = reinterpret_cast<const char*>(version.get()) - kCountBytes;
   prefetch_bytes(start, reinterpret_cast<const char*>(&version->actor) - start);
 }
@@ -87,14 +88,33 @@ void HeadTable::prefetch_head(VesselId vessel, PrefetchStage stage, User user) c
   if (stage == 0) return active_.prefetch(vessel);
   const ActiveVessel* active = stage < kPrefetchStageCount ? find_active(vessel) : nullptr;
   if (active == nullptr) return;
+  if (stage == 1) return prefetch_object(active);
+  const VersionPtr& head = active->versions.get_last();
+  if (stage == 2) return prefetch_version(head);
+  if (user == User::kWriter) prefetch_bytes(head->payload.data(), head->payload.size());
+  prefetch_object(head->attributes.get());
+}
+
+void HeadTable::prefetch_repeated_update(const HeadUpdate& update, PrefetchStage stage,
+                                         bool reads_payload) const {
+  if (stage == 0) return active_.prefetch(update.vessel);
+  const ActiveVessel* active = find_active(update.vessel);
+  if (active == nullptr) return;
   if (stage == 1) {
-    const size_t unread_bytes = user == User::kWriter ? 0 : sizeof(TubeState::reference_sample);
-    return prefetch_bytes(active, sizeof(ActiveVessel) - unread_bytes);
+    constexpr size_t kUnreadBytes = sizeof(CoastSample) + sizeof(Motion);
+    return prefetch_bytes(reinterpret_cast<const char*>(active) + kUnreadBytes,
+                          sizeof(ActiveVessel) - kUnreadBytes);
   }
   const VersionPtr& head = active->versions.get_last();
   if (stage == 2) return prefetch_version(head);
-  prefetch_bytes(head->payload.data(), head->payload.size());
-  if (user == User::kWriter) prefetch_object(head->attributes.get());
+  std::string_view payload = head->payload;
+  if (head.use_count() > 1) {
+    // The update will copy the head, and increment the reference count of its attributes.
+    prefetch_bytes(reinterpret_cast<const char*>(head->attributes.get()) - kCountBytes, 1);
+  } else if (!reads_payload && update.step.prefix_size <= payload.size()) {
+    payload = payload.substr(update.step.prefix_size, update.step.patch.size());
+  }
+  prefetch_bytes(payload.data(), payload.size());
 }
 
 void HeadTable::record_removal(VesselId vessel) {
@@ -178,7 +198,7 @@ HeadTable::ActiveVessel* HeadTable::activate(VesselId vessel) {
   std::optional<Head> head = find_packed(vessel);
   if (!head) return nullptr;
   packed_.erase(vessel);
-  ActiveVessel active{.versions = VersionRun(std::move(head->version)), .tubes = head->tubes};
+  ActiveVessel active{.tubes = head->tubes, .versions = VersionRun(std::move(head->version))};
   return (active_[vessel] = std::make_unique<ActiveVessel>(std::move(active))).get();
 }
 
@@ -281,9 +301,8 @@ void HeadTable::append_first_version(VersionPtr version) {
   SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal());
   record_listing_changes(*version);
   const TubeState tubes{.head_start = version->stamp};
-  active_[vessel] =
-      std::make_unique<ActiveVessel>(VersionRun(std::move(version)), checkpoint_count_,
-                                     /*is_new=*/true, tubes);
+  active_[vessel] = std::make_unique<ActiveVessel>(tubes, checkpoint_count_, /*is_new=*/true,
+                                                   VersionRun(std::move(version)));
   changed_vessels_.push_back(vessel);
   ++live_vessel_count_;
 }

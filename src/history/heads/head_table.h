@@ -83,8 +83,11 @@ class HeadTable {
 
   VersionPtr find_head(VesselId vessel) const;
   VersionPtr borrow_head(VesselId vessel) const;
-  // Covers what find_head() and an update access.
+  // Covers what find_head() and append_update() access, or for a reader get_current_tubes().
   void prefetch_head(VesselId vessel, PrefetchStage stage, User user) const;
+  // Covers what repeat_update() accesses. Unless `reads_payload`, that is only the patched bytes.
+  void prefetch_repeated_update(const HeadUpdate& update, PrefetchStage stage,
+                                bool reads_payload) const;
   CurrentTubes get_current_tubes(VesselId vessel) const;
   // A loader must record each head that it inserts.
   DockingIndex& get_dockings() { return dockings_; }
@@ -129,14 +132,15 @@ class HeadTable {
   void deactivate_vessel(VesselId vessel, PackedHeadPtr head);
 
  private:
+  // In this order, repeat_update() accesses only the last two cache lines.
   struct ActiveVessel {
-    // From the head in the newest checkpoint on.
-    VersionRun versions;
+    TubeState tubes;
     // The value of checkpoint_count_ at the last append.
     uint64_t change_checkpoint_count = 0;
     // True until a checkpoint captures the vessel.
     bool is_new = false;
-    TubeState tubes;
+    // From the head in the newest checkpoint on.
+    VersionRun versions;
   };
 
   std::optional<Head> find_packed(VesselId vessel) const;

@@ -1,6 +1,8 @@
 #include "history/reads/history_reader.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 
 #include "common/slot.h"
 
@@ -17,6 +19,21 @@ namespace {
 
 // Covers the heads, and an observer's list of five feeds.
 constexpr PrefetchStage kUpdateStageCount = 6;
+
+// It misses some pairs, which only costs time.
+void mark_overwritten_updates(std::span<QueuedUpdate> updates) {
+  constexpr int kIndexBits = 7;
+  std::array<QueuedUpdate*, 1 << kIndexBits> last_updates{};
+  for (QueuedUpdate& queued : updates) {
+    const HeadUpdate& update = queued.update;
+    const size_t index = update.vessel.value * 0x9e3779b97f4a7c15 >> (64 - kIndexBits);
+    QueuedUpdate* last = std::exchange(last_updates[index], &queued);
+    if (last != nullptr && last->update.vessel == update.vessel &&
+        last->update.step.motion.epoch == update.step.motion.epoch) {
+      last->is_overwritten = queued.overwrites = true;
+    }
+  }
+}
 
 }  // namespace
 
@@ -77,6 +94,7 @@ HistoryReader::~HistoryReader() = default;
 void HistoryReader::apply_batch(ChangeBatch& batch) {
   detail_cutoff_ = batch.store_state.detail_cutoff;
   tube_index_->set_store_state(batch.store_state);
+  mark_overwritten_updates(batch.updates);
   std::string_view patches = batch.patches;
   auto change = batch.changes.begin();
   const auto apply_changes = [&](size_t update_count) {
@@ -84,15 +102,18 @@ void HistoryReader::apply_batch(ChangeBatch& batch) {
       change->apply();
   };
   // A copy is valid from before the change that attaches it until after its last update.
+  std::array<bool, std::bit_ceil(kUpdateStageCount)> are_streamed{};
   const auto prefetch = [&](size_t index, PrefetchStage stage) {
-    batch.updates[index].shard->prefetch_vessel(batch.updates[index].update.vessel, stage);
+    const QueuedUpdate& queued = batch.updates[index];
+    if (queued.overwrites) return;
+    queued.shard->prefetch_update(queued.update, stage, are_streamed[index % are_streamed.size()]);
   };
   run_prefetch_pipeline<kUpdateStageCount>(batch.updates.size(), prefetch, [&](size_t index) {
     apply_changes(index);
-    auto& [shard, update] = batch.updates[index];
+    HeadUpdate& update = batch.updates[index].update;
     update.step.patch = patches.substr(0, update.step.patch.size());
     patches.remove_prefix(update.step.patch.size());
-    shard->append_update(update);
+    batch.updates[index].shard->append_update(batch.updates[index]);
   });
   apply_changes(batch.updates.size());
 }

@@ -64,23 +64,34 @@ void ReadableShard::append_version(const VersionPtr& version) {
     reader_.observer_->on_version_appended(id_, version, old_head ? &previous : nullptr, nullptr);
 }
 
-void ReadableShard::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
-  recent_.heads.prefetch_head(vessel, stage, HeadTable::User::kReader);
-  reader_.tube_index_->get_stale_vessels().prefetch_band(vessel, stage);
-  if (is_serving_) reader_.observer_->prefetch_vessel(vessel, stage);
+void ReadableShard::prefetch_update(const HeadUpdate& update, PrefetchStage stage,
+                                    bool& is_streamed) const {
+  const VesselId vessel = update.vessel;
+  const ShardObserver* observer = is_serving_ ? reader_.observer_ : nullptr;
+  if (stage == 0) reader_.tube_index_->get_stale_vessels().prefetch_band(vessel, stage);
+  if (stage == 1) is_streamed = observer != nullptr && observer->is_streamed(vessel);
+  if (observer != nullptr && (stage <= 1 || is_streamed)) observer->prefetch_vessel(vessel, stage);
+  if (stage < HeadTable::kPrefetchStageCount)
+    recent_.heads.prefetch_repeated_update(update, stage, /*reads_payload=*/is_streamed);
 }
 
-void ReadableShard::append_update(const HeadUpdate& update) {
-  VersionFields previous;
+void ReadableShard::append_update(const QueuedUpdate& queued) {
+  const HeadUpdate& update = queued.update;
+  const bool is_streamed = is_serving_ && reader_.observer_->is_streamed(update.vessel);
+  std::optional<VersionFields> previous;
   // The head is overwritten in place.
   const VersionPtr& head = recent_.heads.repeat_update(update, [&](const Version& old_head) {
+    if (!is_streamed) return;
     previous = get_version_fields(old_head);
-    previous.payload = previous_payload_.assign(previous.payload);
+    previous->payload = previous_payload_.assign(previous->payload);
   });
+  if (queued.is_overwritten && !is_streamed) return;
   const Motion& motion = update.step.motion;
   const OrbitBand band = make_orbit_band(reader_.system_, motion, motion.epoch);
-  if (update.has_new_motion) reader_.tube_index_->mark_stale(update.vessel, band);
-  if (is_serving_) reader_.observer_->on_version_appended(id_, head, &previous, &band);
+  if (update.has_new_motion || queued.overwrites)
+    reader_.tube_index_->mark_stale(update.vessel, motion, band);
+  if (is_serving_)
+    reader_.observer_->on_version_appended(id_, head, previous ? &*previous : nullptr, &band);
 }
 
 }  // namespace subspace

@@ -52,8 +52,9 @@ class ReadableShard {
   // Ends an entry.
   void set_progress(ClusterTime resolved_time, std::vector<VesselIntent> intents);
   void append_version(const VersionPtr& version);
-  void prefetch_vessel(VesselId vessel, PrefetchStage stage) const;
-  void append_update(const HeadUpdate& update);
+  // `is_streamed` is set by one stage for the later ones.
+  void prefetch_update(const HeadUpdate& update, PrefetchStage stage, bool& is_streamed) const;
+  void append_update(const QueuedUpdate& queued);
 
   HistoryReader& reader_;
   const ShardId id_;

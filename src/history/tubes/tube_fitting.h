@@ -12,12 +12,12 @@ namespace subspace {
 // A vessel's path is covered by its closed tubes, then by `open_tube`, and from `head_start` by the
 // tubes of its head.
 struct TubeState {
-  // Since when the head's motion has been in effect. Events that repeat a motion do not change it.
-  UniverseTime head_start;
-  // Grows over superseded motions until it would become too wide.
-  std::optional<Tube> open_tube;
   // A cache, which no result depends on: a recent state of the reference of `open_tube`.
   CoastSample reference_sample;
+  // Grows over superseded motions until it would become too wide.
+  std::optional<Tube> open_tube;
+  // Since when the head's motion has been in effect. Events that repeat a motion do not change it.
+  UniverseTime head_start;
 };
 
 // Accounts for `successor` superseding `head`, and appends any tubes that this closes to

@@ -40,8 +40,10 @@ class TubeIndex {
   // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
   // the tubes in the index cover the versions up to the previous refresh.
   void mark_stale(const Version& head);
-  // The same for an update with this band.
-  void mark_stale(VesselId vessel, const OrbitBand& band);
+  // The same for an update. `band` is the result of make_orbit_band() for `motion`.
+  void mark_stale(VesselId vessel, const Motion& motion, const OrbitBand& band) {
+    if (!stale_vessels_.covers_band(vessel, band)) mark_stale(vessel, pad_orbit_band(band, motion));
+  }
   // The same after unknown writes.
   void mark_stale(VesselId vessel);
   const BandTable& get_stale_vessels() const { return stale_vessels_; }
@@ -88,6 +90,7 @@ class TubeIndex {
     std::vector<VesselId> stale_vessels;
   };
 
+  void mark_stale(VesselId vessel, const OrbitBand& band);
   bool is_loading(const std::vector<ShardId>& shards) const;
   void refresh_for_scan(PendingScan pending);
   void finish_scan(PendingScan pending);

@@ -108,14 +108,17 @@ void WriteMatcher::remove_scene(uint64_t key) {
 void WriteMatcher::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
   if (stage > 1) return;
   const auto& shard_vessels = vessels_[get_vessel_shard(vessel).value];
-  stage == 0 ? shard_vessels.prefetch(vessel) : shard_vessels.prefetch_value(vessel);
-  deferred_vessels_.prefetch_band(vessel, stage);
+  if (stage == 0) return shard_vessels.prefetch(vessel);
+  // A deferred update does not access the rest.
+  constexpr size_t kUpdateBytes = 256;
+  static_assert(offsetof(ActiveVessel, band) + sizeof(OrbitBand) <= kUpdateBytes);
+  prefetch_bytes(shard_vessels.find(vessel), kUpdateBytes);
 }
 
 void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
-  for (const PrefetchStage stage : {0, 1}) {
-    for (const VesselId vessel : vessels) prefetch_vessel(vessel, stage);
-  }
+  for (const VesselId vessel : vessels) vessels_[get_vessel_shard(vessel).value].prefetch(vessel);
+  for (const VesselId vessel : vessels)
+    vessels_[get_vessel_shard(vessel).value].prefetch_value(vessel);
 }
 
 void WriteMatcher::add_write(const Version& version, ClusterTime log_time, const OrbitBand* band) {
@@ -130,11 +133,12 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time, const
   const ShardId shard = get_vessel_shard(version.vessel);
   ActiveVessel& vessel = vessels_[shard.value][version.vessel];
   vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
+  const bool had_deferred_updates = vessel.has_deferred_updates;
   if (!is_skipped && defer_write(vessel, version)) {
     record_deferral(shard, log_time);
-    vessel.has_band = true;
-    return deferred_vessels_.extend_band(
-        version.vessel, band ? *band : make_orbit_band(system_, version.motion, version.stamp));
+    return cover_update(vessel, version,
+                        band ? *band : make_orbit_band(system_, version.motion, version.stamp),
+                        had_deferred_updates);
   }
   if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
   if (vessel.has_deferred_updates) match_vessel(version.vessel, vessel, version.stamp);
@@ -149,14 +153,25 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time, const
   if (version.has_legs()) vessel.head_stamp.reset();
 }
 
+// A band that has been extended lasts only until the next match, so it cannot grow without bound.
+void WriteMatcher::cover_update(ActiveVessel& vessel, const Version& version, const OrbitBand& band,
+                                bool had_deferred_updates) {
+  if (vessel.band.contains(band) && (had_deferred_updates || !vessel.is_band_extended)) return;
+  if (!had_deferred_updates) vessel.band = {};
+  vessel.is_band_extended = had_deferred_updates;
+  vessel.band.extend(pad_orbit_band(band, version.motion));
+  deferred_vessels_.replace_band(version.vessel, vessel.band);
+}
+
 void WriteMatcher::record_deferral(ShardId shard, ClusterTime log_time) {
-  std::deque<Deferral>& deferrals = deferrals_[shard.value];
+  std::vector<Deferral>& deferrals = deferrals_[shard.value];
   const size_t end_batch = next_batch_ + kBatchCount + (next_index_in_batch_ > 0 ? 1 : 0);
   // A replica that does not serve yet states no log time. Scenes find its writes in the history.
   if (log_time == ClusterTime() || (!deferrals.empty() && deferrals.back().end_batch == end_batch))
     return;
+  std::erase_if(deferrals,
+                [this](const Deferral& deferral) { return deferral.end_batch <= next_batch_; });
   deferrals.push_back({log_time, end_batch});
-  while (deferrals.front().end_batch <= next_batch_) deferrals.pop_front();
 }
 
 std::optional<ClusterTime> WriteMatcher::find_deferred_log_time(ShardId shard) const {
@@ -245,11 +260,21 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) con
   return true;
 }
 
-std::vector<Tube> WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,
-                                                    std::span<const Motion> legs) const {
-  std::vector<Tube> tubes =
-      make_tubes(system_, FlightPath{vessel.head_motion, legs}, {*vessel.head_stamp, end});
-  if (!vessel.tube.interval.is_empty()) tubes.insert(tubes.begin(), vessel.tube);
+WriteMatcher::Tubes WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,
+                                                      std::span<const Motion> legs) const {
+  Tubes tubes;
+  if (!vessel.tube.interval.is_empty()) tubes.push_back(vessel.tube);
+  const TimeInterval interval{*vessel.head_stamp, end};
+  // The band of a deferred head has a body unless the head may escape.
+  const OrbitBand& band = vessel.band;
+  const bool has_endless_orbit = vessel.has_deferred_updates && band.body != BodyId() &&
+                                 band.min_distance_m > system_.get_body(band.body).radius_m;
+  if (!has_endless_orbit) {
+    std::ranges::copy(make_tubes(system_, FlightPath{vessel.head_motion, legs}, interval),
+                      std::back_inserter(tubes));
+  } else if (!interval.is_empty()) {
+    tubes.push_back({vessel.head_motion, 0, interval});
+  }
   return tubes;
 }
 
@@ -272,7 +297,7 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
         settled.push_back(key);
     }
   };
-  const std::vector<Tube> all_tubes = make_deferred_tubes(vessel, end, legs);
+  const Tubes all_tubes = make_deferred_tubes(vessel, end, legs);
   if (all_tubes.empty()) log_.append_entry(id, {});
   std::span<const Tube> tubes = all_tubes;
   if (tubes.size() > 1 && !vessel.tube.interval.is_empty()) {
@@ -284,7 +309,7 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
   for (const Tube& tube : tubes) match_tubes(tube, {&tube, 1});
   std::ranges::sort(settled);
   vessel.settled_scenes.assign(settled.begin(), std::unique(settled.begin(), settled.end()));
-  if (std::exchange(vessel.has_deferred_updates, false)) deferred_vessels_.clear_band(id);
+  vessel.has_deferred_updates = false;
   vessel.tube = {.reference = vessel.head_motion};
   vessel.tube.reference.thrust_um_s2 = {};
 }
@@ -300,7 +325,7 @@ void WriteMatcher::match_batch_slice() {
     batch_due_time_ += kBatchInterval / kBatchCount;
   }
   // They would never reach their end_batch.
-  for (std::deque<Deferral>& deferrals : deferrals_) deferrals.clear();
+  for (std::vector<Deferral>& deferrals : deferrals_) deferrals.clear();
 }
 
 bool WriteMatcher::match_batch(MonotonicTime end_time) {
@@ -312,6 +337,10 @@ bool WriteMatcher::match_batch(MonotonicTime end_time) {
       const auto upcoming =
           std::span(batch).subspan(index, std::min(kMatchesPerStep, batch.size() - index));
       prefetch_vessels(upcoming);
+      for (const VesselId id : upcoming) {
+        const ActiveVessel& vessel = *vessels_[get_vessel_shard(id).value].find(id);
+        if (vessel.is_band_expired()) deferred_vessels_.prefetch_band(id, 0);
+      }
     }
     auto& shard_vessels = vessels_[get_vessel_shard(batch[index]).value];
     ActiveVessel& vessel = shard_vessels[batch[index]];
@@ -319,7 +348,10 @@ bool WriteMatcher::match_batch(MonotonicTime end_time) {
       match_vessel(batch[index++], vessel, kEndOfTime);
       continue;
     }
-    if (std::exchange(vessel.has_band, false)) deferred_vessels_.erase_vessel(batch[index]);
+    if (vessel.is_band_expired()) {
+      vessel.band = {};
+      deferred_vessels_.erase_vessel(batch[index]);
+    }
     if (vessel.remaining_idle_count-- > 0) {
       ++index;
     } else {

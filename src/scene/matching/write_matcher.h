@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <span>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 
@@ -55,13 +55,21 @@ class WriteMatcher {
   };
 
   using SceneKeys = absl::InlinedVector<uint64_t, 4>;
+  using Tubes = absl::InlinedVector<Tube, 2>;
 
   // A vessel that was written in the last few seconds.
-  struct ActiveVessel {
+  struct alignas(64) ActiveVessel {
+    // When its batch is due. A vessel under thrust is about to be updated again.
+    bool is_band_expired() const {
+      const auto [x, y, z] = head_motion.thrust_um_s2;
+      return !has_deferred_updates && !band.is_empty() &&
+             ((x | y | z) == 0 || remaining_idle_count == 0);
+    }
+
     bool has_deferred_updates = false;
     bool is_queued = false;
-    // Whether it is in deferred_vessels_.
-    bool has_band = false;
+    // Whether `band` is wider than the padded band of one update.
+    bool is_band_extended = false;
     // How many more batch intervals it stays without a write.
     uint8_t remaining_idle_count = 0;
     // Empty unless the head has a position.
@@ -69,6 +77,8 @@ class WriteMatcher {
     Motion head_motion;
     // Contains every deferred version before the head, while that version was in effect.
     Tube tube;
+    // The same as in deferred_vessels_, and empty if the vessel is not there.
+    OrbitBand band;
     // Sorted. Scenes whose reported contact no later write can precede.
     SceneKeys settled_scenes;
   };
@@ -87,11 +97,14 @@ class WriteMatcher {
   void prefetch_vessels(std::span<const VesselId> vessels) const;
   void enqueue_vessel(VesselId id, const Motion& motion);
   bool defer_write(ActiveVessel& vessel, const Version& version) const;
-  std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,
-                                        std::span<const Motion> legs = {}) const;
+  Tubes make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end,
+                            std::span<const Motion> legs = {}) const;
   // The head is in effect until `end`.
   void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end,
                     std::span<const Motion> legs = {});
+  // Makes the vessel's band contain `band`, which is that of a deferred `version`.
+  void cover_update(ActiveVessel& vessel, const Version& version, const OrbitBand& band,
+                    bool had_deferred_updates);
   void record_deferral(ShardId shard, ClusterTime log_time);
   void match_batch_slice();
   // Returns false if `end_time` has come before the end of the batch.
@@ -106,7 +119,7 @@ class WriteMatcher {
   std::vector<DenseIdMap<VesselId, ActiveVessel>> vessels_;
   size_t vessel_count_ = 0;
   // The vessels that have deferred updates, with bands that cover those. A band that has been
-  // matched stays for one more interval, empty.
+  // matched stays until it expires, since it may cover the next updates too.
   BandTable deferred_vessels_;
   // Every active vessel is in one of them.
   std::array<std::vector<VesselId>, kBatchCount> batches_;
@@ -114,7 +127,7 @@ class WriteMatcher {
   size_t next_index_in_batch_ = 0;
   MonotonicTime batch_due_time_;
   // By shard id, oldest first.
-  std::vector<std::deque<Deferral>> deferrals_;
+  std::vector<std::vector<Deferral>> deferrals_;
   MatchLog log_;
   uint64_t query_count_ = 0;
   Timer batch_timer_;

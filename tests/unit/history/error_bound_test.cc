@@ -193,14 +193,14 @@ TEST_F(ErrorBoundTest, NegativeRetentionKeepsEveryVersion) {
 
 TEST_F(ErrorBoundTest, FewTubesContainThePathAtEveryTime) {
   Version head = generate_launch();
-  TubeState state{head.stamp};
+  TubeState state{.head_start = head.stamp};
   size_t closed_count = 0;
   for (int round = 0; round < 50000; ++round) {
     const Version version =
         std::exchange(head, generator.make_update(head, generator.generate_next_motion(head)));
     std::vector<IndexEntry> entries;
     // A replica that has restarted has no sample.
-    TubeState loaded_state{state.head_start, state.open_tube};
+    TubeState loaded_state{.open_tube = state.open_tube, .head_start = state.head_start};
     advance_tubes(system, version, head, loaded_state, entries);
     entries.clear();
     advance_tubes(system, version, head, state, entries);

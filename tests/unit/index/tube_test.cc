@@ -224,6 +224,37 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
   EXPECT_GT(excluded_count, 10);
 }
 
+TEST(OrbitBandTest, PaddedBandIsFoundByTheQueriesOfEachBandThatItContains) {
+  const SolarSystem& system = SolarSystem::get_built_in();
+  TubeGenerator generator(13);
+  size_t contained_count = 0;
+  size_t rejected_count = 0;
+  for (int trial = 0; trial < 5000; ++trial) {
+    const Motion motion = generator.draw_query().reference;
+    const OrbitBand band = make_orbit_band(system, motion, motion.epoch);
+    const OrbitBand padded_band = pad_orbit_band(band, motion);
+    ASSERT_TRUE(padded_band.contains(band)) << "trial " << trial;
+
+    // From 1 mm and 1 um/s to 1 km and 1 m/s along one axis.
+    Motion changed_motion = motion;
+    changed_motion.position_mm[generator.draw_integer(3)] += 1 << generator.draw_integer(21);
+    if (!motion.is_landed)
+      changed_motion.velocity_um_s[generator.draw_integer(3)] += 1 << generator.draw_integer(21);
+    BandTable table(system);
+    table.extend_band(VesselId(1), padded_band);
+    if (!table.covers_band(VesselId(1), make_orbit_band(system, changed_motion, motion.epoch))) {
+      ++rejected_count;
+      continue;
+    }
+    ++contained_count;
+    const UniverseTime time = motion.epoch + Milliseconds(generator.draw_integer(10'000'000));
+    ASSERT_FALSE(table.find_vessels({changed_motion, 1, {time, time + 1ms}}).empty())
+        << "trial " << trial;
+  }
+  EXPECT_GT(contained_count, 1000);
+  EXPECT_GT(rejected_count, 200);
+}
+
 TEST(OrbitBandTest, TableKeepsEachBandThroughMovesAndErasures) {
   const SolarSystem& system = SolarSystem::get_built_in();
   TubeGenerator generator(12);
@@ -241,13 +272,12 @@ TEST(OrbitBandTest, TableKeepsEachBandThroughMovesAndErasures) {
       table.erase_vessel(erased);
       ASSERT_EQ(bands.erase(erased), 1);
     } else if (trial % 7 == 0) {
-      table.clear_band(written);
-      bands[written] = {};
+      table.replace_band(written, new_band);
+      bands[written] = new_band;
     }
 
     std::vector<VesselId> expected;
     for (const auto& [vessel, band] : bands) {
-      if (band.is_empty()) continue;
       BandTable single(system);
       single.extend_band(vessel, band);
       if (!single.find_vessels(query).empty()) expected.push_back(vessel);
