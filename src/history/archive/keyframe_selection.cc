@@ -8,7 +8,10 @@
 namespace subspace {
 namespace {
 
-bool is_thrusting(const Motion& motion) { return motion.thrust_um_s2 != std::array<int32_t, 3>{}; }
+// Comparing the array would call memcmp().
+bool is_thrusting(const Motion& motion) {
+  return (motion.thrust_um_s2[0] | motion.thrust_um_s2[1] | motion.thrust_um_s2[2]) != 0;
+}
 
 bool can_substitute(const SolarSystem& system, const HistoryOptions& options,
                     const Motion& keyframe, const Motion& exact, TimeInterval interval) {

@@ -131,6 +131,20 @@ void prefetch_versions(std::span<const VesselChanges> vessels) {
   prefetch_update_lists(updates, kPrefetchedUpdateCount);
 }
 
+// Covers what a checkpoint reads once for each vessel. Its head is in the cache already.
+void prefetch_record(const RecordCache& cache, const VesselChanges& changes, PrefetchStage stage) {
+  const Version& head = *changes.versions.get_last();
+  const std::string* record = cache.find_record(changes.vessel);
+  if (stage == 0) {
+    prefetch_object(record);
+    prefetch_object(head.attributes.get());
+    return prefetch_bytes(head.payload.data(), head.payload.size());
+  }
+  for (const std::string* bytes : {record, &head.attributes->get_encoded()}) {
+    if (bytes != nullptr) prefetch_bytes(bytes->data(), bytes->size());
+  }
+}
+
 // Those of `pointers` whose updates belong to `changes` and precede what prefetch_versions()
 // covers.
 std::span<const SkipPointer> select_skip_pointers(std::span<const SkipPointer> pointers,
@@ -194,6 +208,10 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   const std::vector<SkipPointer> skip_pointers = changes.vessels->log->list_skip_pointers();
   for (size_t index = 0; index < vessels.size(); ++index) {
     if (index % kPrefetchedVesselCount == 0) prefetch_versions(vessels.subspan(index));
+    for (const PrefetchStage stage : {0, 1}) {
+      if (index + 2 - stage < vessels.size())
+        prefetch_record(context.cache, vessels[index + 2 - stage], stage);
+    }
     const VesselChanges& vessel_changes = vessels[index];
     const VesselId vessel = vessel_changes.vessel;
     const auto entry = rewrites.extract(vessel);

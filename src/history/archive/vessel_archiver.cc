@@ -18,6 +18,12 @@ constexpr Milliseconds kMinCacheDuration = 1min;
 
 Status VesselArchiver::read_record(const Version* stored_head) {
   is_new_ = false;
+  // Such a record holds nothing but the head, which append_versions() replaces.
+  if (stored_head != nullptr && stored_head->sequence == 1 &&
+      !stored_head->attributes->has_visitors()) {
+    head_ = stored_head;
+    return absl::OkStatus();
+  }
   if (const std::string* cached_record = context_.cache.find_record(vessel_)) {
     SUBSPACE_ASSIGN_OR_RETURN(record_, decode_vessel_record(*cached_record, vessel_));
   } else {

@@ -1,5 +1,7 @@
 #include "history/codec/payload_coder.h"
 
+#include <cstring>
+
 #include <zstd.h>
 
 #include "history/codec/byte_patch.h"
@@ -29,16 +31,36 @@ void store_word(std::string& value, size_t index, uint32_t word) {
                                   word);
 }
 
+// The values have the same size. Each byte after the last whole word counts as a word.
+size_t count_changed_words(std::string_view left, std::string_view right) {
+  using Words = std::array<uint32_t, 4>;
+  Words counts{};
+  size_t offset = 0;
+  for (; offset + sizeof(Words) <= left.size(); offset += sizeof(Words)) {
+    Words left_words;
+    Words right_words;
+    std::memcpy(&left_words, &left[offset], sizeof(Words));
+    std::memcpy(&right_words, &right[offset], sizeof(Words));
+    for (size_t lane = 0; lane < counts.size(); ++lane)
+      counts[lane] += left_words[lane] != right_words[lane] ? 1 : 0;
+  }
+  size_t count = counts[0] + counts[1] + counts[2] + counts[3];
+  for (; offset + kWordBytes <= left.size(); offset += kWordBytes)
+    count += load_word(left, offset / kWordBytes) != load_word(right, offset / kWordBytes) ? 1 : 0;
+  for (; offset < left.size(); ++offset) count += left[offset] != right[offset] ? 1 : 0;
+  return count;
+}
+
 // A residual is a flag that it is not zero, the index of its highest bit, and the lower bits.
 constexpr int kBitIndexWidth = 5;
 
 void write_residual(BitWriter& bits, uint32_t difference) {
   const uint64_t residual = encode_residual(static_cast<int32_t>(difference), 0);
-  code_flag(bits, residual != 0);
-  if (residual == 0) return;
+  if (residual == 0) return code_flag(bits, false);
   const int highest_bit = static_cast<int>(std::bit_width(residual)) - 1;
-  bits.write_bits(highest_bit, kBitIndexWidth);
-  bits.write_bits(residual ^ std::bit_floor(residual), highest_bit);
+  const uint64_t lower_bits = residual ^ uint64_t { 1 } << highest_bit;
+  bits.write_bits((lower_bits << kBitIndexWidth | highest_bit) << 1 | 1,
+                  1 + kBitIndexWidth + highest_bit);
 }
 
 uint32_t read_residual(BitReader& bits) {
@@ -74,25 +96,25 @@ void PayloadCoder::track_changed_words(std::string_view old_value, std::string_v
   }
 }
 
+// Storing the tracked words and then comparing the values would stall the wide loads of memcmp().
 bool PayloadCoder::encode_words(std::string_view value, Step step, BitWriter& bits) {
-  std::array<uint32_t, kMaxWordCount> old_words{};
+  std::array<uint32_t, kMaxWordCount> changes{};
+  size_t changed_count = 0;
   for (size_t slot = 0; slot < word_count_; ++slot) {
-    old_words[slot] = load_word(value_, words_[slot].index);
-    store_word(value_, words_[slot].index, load_word(value, words_[slot].index));
+    changes[slot] = load_word(value, words_[slot].index) - load_word(value_, words_[slot].index);
+    changed_count += changes[slot] != 0 ? 1 : 0;
   }
-  const bool has_other_changes = value_ != value;
+  const bool has_other_changes =
+      value.size() != value_.size() || count_changed_words(value_, value) != changed_count;
   code_flag(bits, has_other_changes);
+  if (has_other_changes) return false;
   for (size_t slot = 0; slot < word_count_; ++slot) {
     Word& word = words_[slot];
-    if (has_other_changes) {
-      store_word(value_, word.index, old_words[slot]);
-    } else {
-      const uint32_t change = load_word(value, word.index) - old_words[slot];
-      write_residual(bits, change - word.predict_change(step));
-      word.observe_change(change, step);
-    }
+    store_word(value_, word.index, load_word(value, word.index));
+    write_residual(bits, changes[slot] - word.predict_change(step));
+    word.observe_change(changes[slot], step);
   }
-  return !has_other_changes;
+  return true;
 }
 
 void PayloadCoder::encode_initial_value(std::string_view value, BitWriter& bits) {
