@@ -305,18 +305,19 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Status write(const WriteBatch& batch) override {
-    constexpr size_t kMaxRetainedBytes = size_t{16} << 20;
-    const std::vector<const WriteBatch::Operation*> operations = sort_operations(batch);
-    const auto lock = database_->write_gate->lock_when_open();
-    changes_.Clear();
-    for (const WriteBatch::Operation* operation : operations) {
-      SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes_, *operation)));
+    constexpr size_t kMaxFramingBytes = 16;
+    size_t byte_count = kMaxFramingBytes;
+    for (const WriteBatch::Operation& operation : batch.operations) {
+      byte_count += kMaxFramingBytes + operation.key.size() + operation.value.size();
+    }
+    rocksdb::WriteBatch changes(byte_count);
+    for (const WriteBatch::Operation* operation : sort_operations(batch)) {
+      SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes, *operation)));
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    const rocksdb::Status status = database_->db->Write(options, &changes_);
-    if (changes_.GetDataSize() > kMaxRetainedBytes) changes_ = rocksdb::WriteBatch();
-    return check_write(status);
+    const auto lock = database_->write_gate->lock_when_open();
+    return check_write(database_->db->Write(options, &changes));
   }
 
   Status flush() override {
@@ -413,8 +414,6 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::shared_ptr<Database> database_;
-  // Guarded by the write gate. It keeps its memory, since new pages cost more than filling them.
-  rocksdb::WriteBatch changes_;
   std::mutex expiry_mutex_;
   std::mutex compaction_mutex_;
 };
