@@ -102,3 +102,4 @@
 | [workload](decisions/workload.md) | Turning the workload into bots |
 | [write-ahead-log](decisions/write-ahead-log.md) | One write-ahead log for all groups |
 | [event-loops-per-node](decisions/event-loops-per-node.md) | Several event loops in one node |
+| [padded-bands](decisions/padded-bands.md) | Fewer tables per update on a scene loop, and the store's CPU |

@@ -47,4 +47,4 @@ The profile of `writes` is flat: outside the kernel and the update lists, no fun
 - **Coalescing a vessel's updates within a batch on the scene loop.** Those updates already hit the cache, and a pilot in `steady` sends ten a second, so a round of 4 ms has nothing to coalesce.
 - **Not copying the previous payload of a vessel that no feed streams.** The copy is 2.5% of the scene loop in `writes`.
 - **Fewer copies of Raft entries.** Decoding, encoding, sending and the log's two copies are 1.4% of all samples together.
-- **One table of bands for the index and the matcher.** Computing, prefetching and extending the two bands is about a fifth of the scene loop in `writes`, and a tenth in `steady`. It is the largest item, but the two are cleared at different times.
+- **One table of bands for the index and the matcher.** Computing, prefetching and extending the two bands is about a fifth of the scene loop in `writes`, and a tenth in `steady`. It is the largest item, but the two are cleared at different times. They were [padded](padded-bands.md) instead.
