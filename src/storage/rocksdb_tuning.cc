@@ -5,7 +5,6 @@
 
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/memtablerep.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
@@ -89,8 +88,6 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   // Without RocksDB's log, this is what keeps a batch atomic across tables after a crash.
   options.atomic_flush = true;
   options.avoid_flush_during_shutdown = true;
-  // Only skip lists support it, and the store has one writer at a time.
-  options.allow_concurrent_memtable_write = false;
   options.write_buffer_manager =
       std::make_shared<rocksdb::WriteBufferManager>(limits.memory_bytes / 2, cache);
   options.max_open_files = limits.max_open_files;
@@ -128,12 +125,8 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
     case Table::kDetail:
       options.disable_auto_compactions = true;
       break;
-    case Table::kState:
-      // It is read only when a replica is loaded or copied. Each such read sorts the memtable, and
-      // a write just appends to it.
-      options.memtable_factory = std::make_shared<rocksdb::VectorRepFactory>();
-      [[fallthrough]];
     case Table::kReplica:
+    case Table::kState:
     // In a leveled table, scans would skip the tombstones of a share of all history.
     case Table::kQueues:
       tune_for_overwrites(options);
