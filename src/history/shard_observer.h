@@ -21,7 +21,7 @@ class ShardObserver {
   virtual void on_shard_opened(ShardId shard, ReadableShard& replica) = 0;
   virtual void on_shard_closed(ShardId shard) = 0;
 
-  // A hint that `vessel` is about to be written. Stages after the second concern only the vessels
+  // A hint that `vessel` is about to be written. Stages after the third concern only the vessels
   // that the observer streams.
   virtual void prefetch_vessel(VesselId /*vessel*/, PrefetchStage /*stage*/) const {}
   virtual bool is_streamed(VesselId /*vessel*/) const { return true; }

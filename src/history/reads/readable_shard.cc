@@ -70,7 +70,7 @@ void ReadableShard::prefetch_update(const HeadUpdate& update, PrefetchStage stag
   const ShardObserver* observer = is_serving_ ? reader_.observer_ : nullptr;
   if (stage == 0) reader_.tube_index_->get_stale_vessels().prefetch_band(vessel, stage);
   if (stage == 1) is_streamed = observer != nullptr && observer->is_streamed(vessel);
-  if (observer != nullptr && (stage <= 1 || is_streamed)) observer->prefetch_vessel(vessel, stage);
+  if (observer != nullptr && (stage <= 2 || is_streamed)) observer->prefetch_vessel(vessel, stage);
   if (stage < HeadTable::kPrefetchStageCount)
     recent_.heads.prefetch_repeated_update(update, stage, /*reads_payload=*/is_streamed);
 }

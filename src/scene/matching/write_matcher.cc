@@ -106,13 +106,16 @@ void WriteMatcher::remove_scene(uint64_t key) {
 }
 
 void WriteMatcher::prefetch_vessel(VesselId vessel, PrefetchStage stage) const {
-  if (stage > 1) return;
+  if (stage > 2) return;
   const auto& shard_vessels = vessels_[get_vessel_shard(vessel).value];
   if (stage == 0) return shard_vessels.prefetch(vessel);
   // A deferred update does not access the rest.
   constexpr size_t kUpdateBytes = 256;
   static_assert(offsetof(ActiveVessel, band) + sizeof(OrbitBand) <= kUpdateBytes);
-  prefetch_bytes(shard_vessels.find(vessel), kUpdateBytes);
+  const ActiveVessel* active = shard_vessels.find(vessel);
+  if (stage == 1) return prefetch_bytes(active, kUpdateBytes);
+  if (active != nullptr && !active->has_deferred_updates)
+    deferred_vessels_.prefetch_band(vessel, 0);
 }
 
 void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
@@ -136,9 +139,12 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time, const
   const bool had_deferred_updates = vessel.has_deferred_updates;
   if (!is_skipped && defer_write(vessel, version)) {
     record_deferral(shard, log_time);
-    return cover_update(vessel, version,
-                        band ? *band : make_orbit_band(system_, version.motion, version.stamp),
-                        had_deferred_updates);
+    const OrbitBand new_band =
+        band ? *band : make_orbit_band(system_, version.motion, version.stamp);
+    if (!had_deferred_updates) vessel.band = {};
+    if (vessel.band.contains(new_band)) return;
+    vessel.band.extend(pad_orbit_band(new_band, version.motion));
+    return deferred_vessels_.replace_band(version.vessel, vessel.band);
   }
   if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
   if (vessel.has_deferred_updates) match_vessel(version.vessel, vessel, version.stamp);
@@ -151,16 +157,6 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time, const
   match_vessel(version.vessel, vessel, kEndOfTime, version.get_path().legs);
   // `vessel` does not hold the legs, so the next write cannot be deferred.
   if (version.has_legs()) vessel.head_stamp.reset();
-}
-
-// A band that has been extended lasts only until the next match, so it cannot grow without bound.
-void WriteMatcher::cover_update(ActiveVessel& vessel, const Version& version, const OrbitBand& band,
-                                bool had_deferred_updates) {
-  if (vessel.band.contains(band) && (had_deferred_updates || !vessel.is_band_extended)) return;
-  if (!had_deferred_updates) vessel.band = {};
-  vessel.is_band_extended = had_deferred_updates;
-  vessel.band.extend(pad_orbit_band(band, version.motion));
-  deferred_vessels_.replace_band(version.vessel, vessel.band);
 }
 
 void WriteMatcher::record_deferral(ShardId shard, ClusterTime log_time) {

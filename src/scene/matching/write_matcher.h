@@ -68,8 +68,6 @@ class WriteMatcher {
 
     bool has_deferred_updates = false;
     bool is_queued = false;
-    // Whether `band` is wider than the padded band of one update.
-    bool is_band_extended = false;
     // How many more batch intervals it stays without a write.
     uint8_t remaining_idle_count = 0;
     // Empty unless the head has a position.
@@ -102,9 +100,6 @@ class WriteMatcher {
   // The head is in effect until `end`.
   void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end,
                     std::span<const Motion> legs = {});
-  // Makes the vessel's band contain `band`, which is that of a deferred `version`.
-  void cover_update(ActiveVessel& vessel, const Version& version, const OrbitBand& band,
-                    bool had_deferred_updates);
   void record_deferral(ShardId shard, ClusterTime log_time);
   void match_batch_slice();
   // Returns false if `end_time` has come before the end of the batch.
@@ -119,7 +114,7 @@ class WriteMatcher {
   std::vector<DenseIdMap<VesselId, ActiveVessel>> vessels_;
   size_t vessel_count_ = 0;
   // The vessels that have deferred updates, with bands that cover those. A band that has been
-  // matched stays until it expires, since it may cover the next updates too.
+  // matched stays until it expires, since replacing it is cheaper than inserting it again.
   BandTable deferred_vessels_;
   // Every active vessel is in one of them.
   std::array<std::vector<VesselId>, kBatchCount> batches_;
