@@ -75,10 +75,12 @@ void write_ended_membership(ArchiveContext& context, Membership membership, Vess
                     std::string(1, static_cast<char>(duration_class)));
 }
 
-Status write_membership(ArchiveContext& context, Membership membership, VesselId vessel,
+// `interval` is that within the versions from `first` on.
+Status write_membership(ArchiveContext& context, Membership membership, const Version& first,
                         TimeInterval interval, bool is_new_vessel) {
+  const VesselId vessel = first.vessel;
   std::string key = make_membership_key(context.shard, membership, vessel);
-  if (!is_new_vessel) {
+  if (first.sequence > 1) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto stored, context.store.get(Table::kTubes, key));
     if (stored) {
       SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval old_interval,
@@ -163,8 +165,7 @@ Status update_memberships(ArchiveContext& context, std::span<const Version> vers
     if (entry.first->second.end == kEndOfTime) intervals.erase(entry.first);
   }
   for (const auto& [membership, interval] : intervals) {
-    SUBSPACE_RETURN_IF_ERROR(
-        write_membership(context, membership, first.vessel, interval, is_new_vessel));
+    SUBSPACE_RETURN_IF_ERROR(write_membership(context, membership, first, interval, is_new_vessel));
   }
   return absl::OkStatus();
 }
