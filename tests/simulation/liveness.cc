@@ -14,6 +14,8 @@ constexpr Duration kMaxProbeLatency = 900ms;
 constexpr Duration kClientTimeout = 15s;
 // Longer than the 1 s by which a view may lag, so the checker sees every view at rest.
 constexpr Duration kSettlingTime = 1500ms;
+// The protocol's limit on ServerFrame.addresses.
+constexpr size_t kMaxAddressCount = 16;
 
 std::vector<std::string> list_member_addresses(const internal::Topology& topology) {
   std::vector<std::string> addresses;
@@ -22,6 +24,15 @@ std::vector<std::string> list_member_addresses(const internal::Topology& topolog
       addresses.push_back(node.client_address());
   }
   return addresses;
+}
+
+// Whether `advertised` has all members, or kMaxAddressCount distinct ones, and nothing else.
+bool lists_members(std::vector<std::string> advertised, const internal::Topology& topology) {
+  std::vector<std::string> members = list_member_addresses(topology);
+  std::ranges::sort(members);
+  std::ranges::sort(advertised);
+  return advertised.size() == std::min(members.size(), kMaxAddressCount) &&
+         std::ranges::includes(members, advertised);
 }
 
 Status check_client(ClientSession& session, const internal::Topology& topology) {
@@ -33,8 +44,7 @@ Status check_client(ClientSession& session, const internal::Topology& topology) 
   if (!client.is_connected())
     return make_error("is not connected: " + client.get_last_error().ShortDebugString());
   // The DNS name would otherwise hide a client that is not told of membership changes.
-  if (!std::ranges::is_permutation(client.get_advertised_addresses(),
-                                   list_member_addresses(topology)))
+  if (!lists_members(client.get_advertised_addresses(), topology))
     return make_error("has an outdated address list");
   if (client.get_unanswered_count() > 0) return make_error("has an unanswered request");
   if (session.get_player() != PlayerId() &&
