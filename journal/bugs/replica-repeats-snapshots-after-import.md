@@ -8,7 +8,7 @@ import of both, about 1.75 GB each. Once the led shard had lost its file, the fo
 after each snapshot had only the remainder. A recipient's group also spills up to 128 MiB at once and others about 16 MiB, so it tended to meet the bound first again.
 
 **Evidence.** The mechanism is reproduced in simulation. That it caused the real runs' snapshots is inferred from run 17's counters, which are per node and not per group. On both partners, spills became more frequent with the
-ramp until 90 to 110 s after the import, and then fell to one in 20 s while evictions continued. That fits a follower's file that survived until then. The large runs were not repeated.
+ramp until 90 to 110 s after the import, and then fell to one in 20 s while evictions continued. That fits a follower's file that survived until then.
 
 **Wrong guess.** We suspected that `SpillUsage::file_bytes` counts compacted entries. It does, but the reproduction is fixed without changing that.
 
@@ -24,4 +24,17 @@ these drops. Dropping entries that a recipient needs logs a warning with the rea
 | `ImportBeyondTheSizeLimitNeedsOneSnapshotPerShard` | two shards, 1 to 1.75 times the bound each | not run | 2, one per shard |
 
 **Limits**, from reading the code. A snapshot is still repeated if the recipients' own entries exceed the bound before they have caught up, as when an import continues for 2 GiB after the snapshot began. That transfer is not cancelled, and the
-entries spilled during its rest count against the next one. If a link is replaced during an installation, the leader's next transfer is refused, which ends the recipient's exemption without a warning. Run 11 had many link failures, so that may have contributed there.
+entries spilled during its rest count against the next one. A change of leader also repeats it, since the new leader has not retained those entries.
+
+## A second cause: a link reset during the installation
+
+The loss of a link ended the leader's transfer, although the recipient had all chunks and went on installing them. It still rejected the leader's probes, so a new transfer began. The recipient refused that one, which ended the
+retention of its entries without a warning. Run 11 had many link failures, so this may have contributed there.
+
+A transfer whose last chunk has arrived now outlives its link. It ends if no keep-alive comes within 1.5 s on the next link, as after a restart of the recipient, or after 20 s without a link.
+`LinkResetDuringAnInstallationCostsNoSecondSnapshot` counted two snapshots in each of its eight seeds before, and counts one now.
+
+## On real machines
+
+One run at 2cb4574b, which has only the first fix, with two shards on three data machines and `steady`'s 4.2 GB of definitions. A follower was paused for 75 s, from the first seconds of the import, and 60,000 players logged in while it caught up.
+**It installed one snapshot of each shard**, 39 and 70 s after it resumed. One leader dropped a follower's spill once, and no recipient's entries were dropped. A sample of the players had no violation. There was no such run without the fix.

@@ -46,6 +46,7 @@ void SnapshotSender::on_response(NodeId peer, const internal::SnapshotMessage& m
   if (transfer == transfers_.end() || transfer->peer != peer || !transfer->is_awaiting_response)
     return;
   set_deadline(*transfer, host_.options.snapshot_timeout);
+  transfer->is_delivered = message.has_keep_alive() && transfer->is_last_chunk;
   if (message.has_keep_alive()) return;
 
   transfer->is_awaiting_response = false;
@@ -73,8 +74,13 @@ void SnapshotSender::on_tick() {
   size_t active_count = 0;
   for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
     ReplicaGroup* group = host_.find_group(transfer->shard);
-    if (host_.tick_count > transfer->deadline_tick || transfer->is_link_lost ||
-        !host_.network.is_link_up(transfer->peer) || !group) {
+    const bool is_link_up = host_.network.is_link_up(transfer->peer);
+    // The recipient would refuse a new transfer, which ends the retention of its later entries.
+    // Unless it has restarted or finished, it sends keep-alives on the new link.
+    if (transfer->is_delivered && is_link_up && std::exchange(transfer->is_link_lost, false))
+      set_deadline(*transfer, host_.options.link_failover_time);
+    const bool is_interrupted = !transfer->is_delivered && (transfer->is_link_lost || !is_link_up);
+    if (host_.tick_count > transfer->deadline_tick || is_interrupted || !group) {
       if (group && transfer->is_refused) group->remove_snapshot_recipient(transfer->peer);
       if (transfer->on_finished) transfer->on_finished();
       transfer = transfers_.erase(transfer);

@@ -43,6 +43,8 @@ class SnapshotSender {
     uint64_t sequence = 0;
     bool is_awaiting_response = false;
     bool is_last_chunk = false;
+    // The recipient has all chunks, and installs them even if the link is lost.
+    bool is_delivered = false;
     bool is_refused = false;
     bool is_link_lost = false;
     // The transfer is removed after this tick, unless it progresses.

@@ -144,6 +144,28 @@ TEST(LogSpillTest, ImportBeyondTheSizeLimitNeedsOneSnapshotPerShard) {
   EXPECT_EQ(drops.get_count(), initial_count);
 }
 
+TEST(LogSpillTest, LinkResetDuringAnInstallationCostsNoSecondSnapshot) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    ReplicationTestCluster cluster(seed, /*shard_count=*/1, make_import_options());
+    ASSERT_TRUE(cluster.wait_until_converged());
+    cluster.stop_node(kNode3);
+    import_commands(cluster, {kShard}, kSmallSpillBytes / 2 * 3);
+    ASSERT_TRUE(cluster.start_node(kNode3).ok());
+    cluster.set_load_enabled(true);
+    const auto is_loaded = [&] { return cluster.find_state_machine(kNode3) != nullptr; };
+    ASSERT_TRUE(cluster.run_until(is_loaded));
+    // The installation unloads the state machine.
+    ASSERT_TRUE(cluster.run_until(std::not_fn(is_loaded), 90s));
+    cluster.get_machine(kNode3).set_disk_slow(true);
+    cluster.run_for(50ms);
+    cluster.simulation.get_network().reset_connections("node3");
+    ASSERT_TRUE(cluster.run_until(is_loaded));
+    cluster.get_machine(kNode3).set_disk_slow(false);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.get_status(kNode3).is_serving; }, 90s));
+    EXPECT_EQ(cluster.get_host(kNode3).get_counters().snapshots_installed, 1) << "seed " << seed;
+  }
+}
+
 TEST(LogSpillTest, ImportBeyondTheSizeLimitDuringATransferIsReported) {
   const PathCounter& drops = path_counter<"snapshot_recipient_entries_dropped">;
   ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/1, make_import_options());
