@@ -15,8 +15,11 @@
    the leaders of run 7, and is the shard count of every small universe. What do the per-pair costs take in its profile? The smallest cluster is 36 data machines and, at 12,000 bots each, 50 gateway machines; its base is 3 and 5.
 8. The same for the final build, with 240,000 between them. Then: what fails first at 1,000,000?
 9. On the base's machines: does load leave one with a slow disk, or a slow link, within 10 s? With three zones 2 ms apart, how long do writes and views wait when one goes silent?
+10. Does a replica that is paused during an import of 3.5 GB need more than one snapshot per shard? Do 60,000 players notice when their 24 shards grow from 3 data machines to 12, and then to 36? That is 3 + 5 and 36 + 5 machines.
+11. Which choice of leaders gives the shortest acknowledgements at 600,000 players: an even one, the quickest replicas, or one node per cell? One run on 36 + 50 machines alternates between them, so the hosts are the same.
+12. What do the last build's base and 600,000 players take, with the storm, the power loss and a checked sample? The bots get 6 and 60 machines, so that they do not lag.
 
-Runs 1 to 9 answer questions 1 to 6, and [the second series](#the-second-series) the others.
+Runs 1 to 9 answer questions 1 to 6, [the second series](#the-second-series) 7 to 9, and [the third](#the-third-series) the others.
 
 ## Setup
 
