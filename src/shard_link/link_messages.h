@@ -118,6 +118,8 @@ struct Fence {
 
 // Online players who are not warping.
 using Population = std::map<SubspaceId, uint32_t>;
+// The same in any order. A new leader sends thousands of entries to each node before it answers.
+using PopulationList = std::vector<std::pair<SubspaceId, uint32_t>>;
 
 // ReferenceTime::get_latest_start(). Only shard 0 reports its changes.
 struct LatestStart {
@@ -130,7 +132,7 @@ struct Attached {
   std::vector<PlayerState> players;
   std::vector<Fence> fences;
   // The rest is only for the main loop of a node.
-  Population population;
+  PopulationList population;
   EventsByName events;
   LatestStart latest_start;
   // From Attach::directory_time on. The gateway may have missed the reports of these subspaces.

@@ -10,16 +10,14 @@ namespace subspace::link {
 using PopulationMap = HashMap<SubspaceId, uint32_t>;
 
 // The change that turns `previous` into `current`.
-inline PopulationChange compare_populations(const PopulationMap& previous,
-                                            const Population& current) {
+inline PopulationChange compare_populations(PopulationMap previous, const PopulationList& current) {
   PopulationChange change;
   for (const auto& [subspace, count] : current) {
     const auto found = previous.find(subspace);
     if (found == previous.end() || found->second != count) change.counts[subspace] = count;
+    if (found != previous.end()) previous.erase(found);
   }
-  for (const auto& [subspace, count] : previous) {
-    if (!current.contains(subspace)) change.counts[subspace] = 0;
-  }
+  for (const auto& [subspace, count] : previous) change.counts[subspace] = 0;
   return change;
 }
 
