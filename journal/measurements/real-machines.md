@@ -17,7 +17,8 @@
 9. On the base's machines: does load leave one with a slow disk, or a slow link, within 10 s? With three zones 2 ms apart, how long do writes and views wait when one goes silent?
 10. Does a replica that is paused during an import of 3.5 GB need more than one snapshot per shard? Do 60,000 players notice when their 24 shards grow from 3 data machines to 12, and then to 36? That is 3 + 5 and 36 + 5 machines.
 11. Which choice of leaders gives the shortest acknowledgements at 600,000 players: an even one, the quickest replicas, or one node per cell? One run on 36 + 50 machines alternates between them, so the hosts are the same.
-12. What do the last build's base and 600,000 players take, with the storm, the power loss and a checked sample? The bots get 6 and 60 machines, so that they do not lag.
+12. A change of leader delayed its shard for about half a second there. Where does that time go? One cell with two shards, 51,000 players and 80 gateways has the same work, and needs 3 + 10 machines.
+13. What do the last build's base and 600,000 players take, with the storm, the power loss and a checked sample? The bots get 6 and 60 machines, so that they do not lag.
 
 Runs 1 to 9 answer questions 1 to 6, [the second series](#the-second-series) 7 to 9, and [the third](#the-third-series) the others.
 
