@@ -25,6 +25,7 @@ class UpdateBatcher {
   const Duration round_interval_;
   Task send_batch_;
   int empty_batch_count_ = 0;
+  Duration busy_time_at_batch_{};
   Timer timer_;
 };
 
