@@ -7,9 +7,6 @@
 namespace subspace {
 namespace {
 
-// A loop with this much work after a batch is still awake when its replies are relayed, so it needs
-// no further tick for them.
-constexpr Duration kMinSingleTickBusyTime = 1ms;
 constexpr int kMaxEmptyBatchCount = 4;
 
 }  // namespace
@@ -38,11 +35,7 @@ void UpdateBatcher::start_batch() {
   const Duration delay =
       round_interval_ - (clock_.get_precise_time() + kBatchLeadTime) % round_interval_;
   timer_.start(delay);
-  const Duration busy_time = loop_.get_busy_time();
-  const bool is_busy =
-      busy_time - std::exchange(busy_time_at_batch_, busy_time) >= kMinSingleTickBusyTime;
-  loop_.pace_wakeups(is_busy ? 2 * kGatewayTickInterval : kGatewayTickInterval,
-                     loop_.get_time() + delay);
+  loop_.pace_wakeups(kGatewayTickInterval, loop_.get_time() + delay);
 }
 
 }  // namespace subspace

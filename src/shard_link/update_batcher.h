@@ -25,7 +25,6 @@ class UpdateBatcher {
   const Duration round_interval_;
   Task send_batch_;
   int empty_batch_count_ = 0;
-  Duration busy_time_at_batch_{};
   Timer timer_;
 };
 
