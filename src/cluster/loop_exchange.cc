@@ -1,6 +1,5 @@
 #include "cluster/loop_exchange.h"
 
-#include "common/experiment.h"
 #include <google/protobuf/message_lite.h>
 
 #include "common/check.h"
@@ -52,13 +51,8 @@ size_t LoopExchange::get_queued_bytes(LoopIndex destination) const {
 std::string& LoopExchange::add_envelope(LoopIndex destination, const Envelope& envelope,
                                         size_t size) {
   Outbox& outbox = outboxes_.at(destination.value);
-  if (outbox.batch.envelopes_and_sizes.empty()) {
+  if (outbox.batch.envelopes_and_sizes.empty())
     scope_.post([this, &outbox] { flush_outbox(outbox); });
-    if (get_switch(5) != 0) {
-      outbox.batch.envelopes_and_sizes.reserve(32);
-      outbox.batch.bytes.reserve(8000);
-    }
-  }
   outbox.batch.envelopes_and_sizes.emplace_back(envelope, size);
   return outbox.batch.bytes;
 }

@@ -1,6 +1,5 @@
 #include "cluster/peer_link.h"
 
-#include "common/experiment.h"
 #include <fmt/core.h>
 
 #include "common/path_counter.h"
@@ -151,7 +150,6 @@ void PeerLink::send_frame() {
   const std::string_view bytes = frame_.finish(++sent_sequence_, context_.clock.get_time());
   connection_->send(bytes);
   ++context_.counters.frames_sent;
-  ++get_switch(128 + 8 * context_.identity.node.value);
   context_.counters.bytes_sent += bytes.size();
   frame_.clear();
   deferred_flush_timer_.stop();

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kPacedRoundsPerBatch = 3;
 // From the start of a round until just before the gateway loops' tick.
-#define kReplyPhase (kGatewayTickInterval - kBatchLeadTime - 100us)
+constexpr Duration kReplyPhase = kGatewayTickInterval - kBatchLeadTime - 100us;
 // A frame that has waited does not raise a lagging clock, and the batches would come to miss their
 // rounds. So one round in this many is not paced.
 constexpr int64_t kRoundsPerUnpacedRound = 32;
@@ -30,7 +30,7 @@ void RelayPacer::pace_round() {
   const Duration time = clock_.get_precise_time();
   const MonotonicTime now = loop_.get_time();
   const MonotonicTime next_round_time = now + round_interval_ - time % round_interval_;
-  if (get_switch(0) == 0 && time / round_interval_ % kRoundsPerUnpacedRound != 0) {
+  if (time / round_interval_ % kRoundsPerUnpacedRound != 0) {
     loop_.pace_wakeups(kRelayTickInterval, next_round_time - kRelayLeadTime);
     loop_.coalesce_wakeups_until(next_round_time + kReplyPhase);
   }

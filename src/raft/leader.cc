@@ -1,6 +1,5 @@
 #include "raft/leader.h"
 
-#include "common/experiment.h"
 #include <algorithm>
 #include <utility>
 
@@ -196,7 +195,7 @@ void RaftLeader::send_due_appends(Peer& peer) {
   while (can_send_entry(peer)) send_append(peer);
   const bool has_new_commit =
       std::min(log_.get_commit_index(), peer.sent_index) > peer.sent_commit_index;
-  if (peer.needs_heartbeat || (has_new_commit && !peer.is_probing && get_switch(9) == 0)) send_append(peer);
+  if (peer.needs_heartbeat || (has_new_commit && !peer.is_probing)) send_append(peer);
 }
 
 bool RaftLeader::is_needed_for_quorum(const Peer& peer) const {

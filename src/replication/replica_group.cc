@@ -1,7 +1,6 @@
 // The consensus half of ReplicaGroup; replica_group_storage.cc has the rest.
 #include "replication/replica_group.h"
 
-#include "common/experiment.h"
 #include "common/log.h"
 #include "common/overloaded.h"
 #include "common/path_counter.h"
@@ -120,12 +119,6 @@ void ReplicaGroup::propose_entry() {
 
 size_t ReplicaGroup::apply_entries(size_t max_bytes) {
   if (!driver_) return 0;
-  if (get_switch(4) != 0 && !is_leader() && !driver_->is_leader() &&
-      
-      driver_->is_next_entry_after(host_.clock.get_time() - get_switch(4).load() * 1ms)) {
-    driver_->complete_read_barriers();
-    return 0;
-  }
   // A group that waits for the budget tries again at the next tick.
   const std::optional<ClusterTime> max_time =
       host_.log_budget.can_apply(log_usage_) ? capture_time_ : kBeforeAllEntries;

@@ -103,7 +103,6 @@ void RoundScheduler::record_progress(bool has_uncommitted_entry, bool has_unsync
 
   const SlotPosition position = get_position();
   const MonotonicTime now = loop_.get_time();
-  if (options_.relays_updates && get_switch(1) != 0) return;
   if (!has_steady_updates(position.slot) || utilization_ > kMaxCoalescingUtilization) return;
   const bool skips_odd_slot =
       is_at_half_rate(position.slot, now) && !expects_entries(position.slot + 1);
@@ -156,7 +155,6 @@ void RoundScheduler::start_round() {
       interval + std::clamp(next_token_time_, now - interval * (options_.max_round_burst - 1),
                             now + interval / 2);
   sample_utilization(now);
-  round_start_ns = (now - get_position().phase).time_since_epoch().count();
   run_round_();
 }
 

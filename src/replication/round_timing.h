@@ -1,6 +1,5 @@
 #pragma once
 
-#include "common/experiment.h"
 #include "common/time.h"
 
 // When the loops that carry an update to its leader wake, relative to the start of a round. See
@@ -10,13 +9,13 @@ namespace subspace {
 
 // A gateway loop sends its batch this long before the round. That covers reading the pending
 // updates, and their way to the leader.
-#define kBatchLeadTime (1500us + get_switch(6).load() * 1us)
+inline constexpr Duration kBatchLeadTime = 1500us;
 // Replies wait for the gateway loop's next tick.
 inline constexpr Duration kGatewayTickInterval = 2ms;
 
 // A main loop relays the batches of all its gateway loops this long before the round, in one frame
 // per leader. A later batch wakes it.
-#define kRelayLeadTime (kBatchLeadTime - 400us + get_switch(2).load() * 1us)
+inline constexpr Duration kRelayLeadTime = kBatchLeadTime - 400us;
 // Until then it polls at this interval, so only rounds longer than the default take more wake-ups.
 inline constexpr Duration kRelayTickInterval = 3ms;
 

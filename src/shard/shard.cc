@@ -1,6 +1,5 @@
 #include "shard/shard.h"
 
-#include "common/experiment.h"
 #include <array>
 
 #include "common/log.h"
@@ -78,16 +77,6 @@ void Shard::start(History& history, ClusterTime time) {
 
 // Half of an update's time would be cache misses on its player and its vessel.
 Status Shard::apply_entry(ClusterTime time, std::span<const std::string_view> commands) {
-  if (get_switch(10) != 0) {
-    for (const std::string_view encoded : commands.first(std::min<size_t>(commands.size(), 4))) {
-      Origin origin;
-      UpdateCommand command;
-      if (!decode_update_command(encoded, origin, command)) continue;
-      players_.prefetch_player(command.player, 0);
-      vessel_table_.prefetch_vessel(command.update.vessel, 0);
-    }
-  }
-  if (get_switch(11) != 0) prefetch_object(this);
   advance_time(time);
   struct DecodedUpdate {
     Origin origin;

@@ -1,6 +1,5 @@
 #include "shard_link/shard_connection.h"
 
-#include "common/experiment.h"
 #include <absl/container/inlined_vector.h>
 
 #include "common/overloaded.h"
@@ -254,8 +253,6 @@ void ShardConnection::finish_call(CallId id, v1::Reply& reply, bool is_new_updat
   if (!call) return;
   reply.set_request_id(call->request_id);
   if (call->kind == ShardCall::Kind::kUpdate) {
-    if (id.value % 8 == 0)
-      ++get_switch(1024 + get_switch(15) * 256 + std::min<int64_t>((reply_time_ - call->submit_time) / 250us, 255));
     if (!is_new_update) {
       players_.forget_payload(call->login_id, call->vessel);
     } else if (!call->has_payload_patch) {

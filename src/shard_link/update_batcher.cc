@@ -35,9 +35,7 @@ void UpdateBatcher::start_batch() {
   const Duration delay =
       round_interval_ - (clock_.get_precise_time() + kBatchLeadTime) % round_interval_;
   timer_.start(delay);
-  thread_local Duration last_busy_time;
-  const Duration busy_time = loop_.get_busy_time() - std::exchange(last_busy_time, loop_.get_busy_time());
-  loop_.pace_wakeups(get_switch(12) != 0 && busy_time > 1ms ? round_interval_ : kGatewayTickInterval, loop_.get_time() + delay);
+  loop_.pace_wakeups(kGatewayTickInterval, loop_.get_time() + delay);
 }
 
 }  // namespace subspace

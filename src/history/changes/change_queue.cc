@@ -1,6 +1,5 @@
 #include "history/changes/change_queue.h"
 
-#include "common/experiment.h"
 #include "common/prefetch.h"
 #include "history/reads/history_reader.h"
 
@@ -63,12 +62,6 @@ void ChangeQueue::pace_reader() {
   }
   batch_.changes.push_back({batch_.updates.size(), [&loop = reader_.get_loop()] {
                               const MonotonicTime time = loop.get_time() + kMaxSteadyUpdateGap;
-                              if (get_switch(7) != 0) {
-                                const Duration interval = get_switch(7).load() * 1ms;
-                                const MonotonicTime origin{round_start_ns.load() * 1ns + get_switch(8).load() * 1us};
-                                const MonotonicTime end = time + interval;
-                                return loop.pace_wakeups(interval, end - (end - (get_switch(8) != 0 ? origin : MonotonicTime())) % interval);
-                              }
                               loop.pace_wakeups(kTickInterval,
                                                 time - (time - MonotonicTime()) % kTickInterval);
                             }});
