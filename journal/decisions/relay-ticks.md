@@ -6,7 +6,7 @@ In `steady`, the data nodes' main loops took 1.21 cores and the relays, which ar
 With a tenth of the players on the same six nodes they still took 0.54 and 0.16, so about half is paid per round, whatever the round carries.
 
 A call-graph profile at full size had the cause in its kernel rows. A main loop was woken by each batch of each gateway loop, and by each leader's replies. The sender pays for that
-too, because in a virtual machine the interrupt to another CPU traps: waking the receiver was 45% of `send()` between peers, and 1.7% of a gateway loop.
+too, because in a virtual machine the interrupt to another CPU traps: waking the receiver was 43% of `send()` between peers, and 1.7% of a gateway loop.
 None of these wake-ups was urgent. A batch waits for the round, and a reply for the gateway loop's tick.
 
 ## Design
@@ -57,3 +57,36 @@ Each variant ran for 7 to 9 s. Unchanged threads differed by up to 5% between va
 
 The pacing saves 0.19 and 0.16 cores, and the scene tick 0.04 to 0.05. The price is 0.75 ms at the median: a lightly loaded gateway loop is asleep again at 2.9, so its replies wait for the next tick.
 With 600 players there was no measurable gain. `writes --scale 0.25` is unchanged, at 7.2 µs per update in these threads before and after.
+
+Two more pairs compare the former behavior with both changes. Figures are cores of the main loops, relays and scene loops together.
+
+| cluster | before | after | wait p50, ms |
+|---|---|---|---|
+| three data nodes and one gateway-only node, 9,000 players | 0.747 | 0.646 | 6.25, 6.5 |
+| one data node and one gateway-only node, 12,000 players | 0.296 | 0.260 | 5.0, 6.25 |
+
+In `three_zones --scale 0.07` the pacing left the median wait at 14.25 ms. The relays went from 0.148 to 0.098 cores, and the main loops gained nothing, since their rounds never close.
+Stalls of the machine spoiled that run's tail. A checked `faults --scale 0.05` on six nodes had no violation; on the busy machine, its worst window's `update_ack` p99 was 38 ms.
+
+## Not kept
+
+All but the last two are switches of "Try switches for the wake-ups and per-round work of data nodes", which is committed and reverted.
+
+| idea | result |
+|---|---|
+| One tick per round on a gateway loop that is at least 25% busy, and so still awake at 2.9 | With 6,000 players per loop, 0.830, 0.807, 0.795, 0.794 and 0.787 cores became 0.794, 0.791, 0.793, 0.778 and 0.775. But a late reply can wait 2 ms longer, and `update_ack` p99 has had less margin than that. Committed and reverted as "Let a busy gateway loop tick once per round". |
+| Followers that apply two rounds at once, or four | Main loops took 0.538 cores against 0.544, and 0.477 against 0.467. Apparently an entry's misses belong to its updates, and not to its shard. |
+| No Raft message for a commit index alone | 0.456 against 0.471, and 0.457 against 0.467. That is an upper bound, since the switch never sends one, and too little for a change to Raft. |
+| Reserved buffers for the batches between loops | No gain in three runs. |
+| Prefetching the shard's tables and an entry's first updates before its timers run | 0.472 against 0.471, and 0.483 against 0.467. |
+| Batches 0.3 ms earlier | No gain, and no shorter wait. |
+| Scene ticks aligned with the rounds | No gain beyond that of their length. |
+| Scene ticks of 8 ms | Scene loops took 0.132 cores against 0.146. Each step of a landing would wait longer. |
+| Not polling sockets during the log's sync | Not built. The two followers can commit an entry while the leader's disk is slow, and the loop would not notice. |
+| Submitted tasks that do not wake a loop in an open round | Not built; about 0.03 cores by estimate. |
+
+## What holds the rest
+
+With a tenth of the players, a main loop still takes 600 µs per round. A quarter of it is in the kernel, for eleven frames: entries, acknowledgements and batches to two peers, and replies to five.
+A fifth is Raft for 24 groups, and a fifth is applying. At full size, applying was 41% of the loop before this change, and a quarter of that waits for prefetches: an update touches about 30 cache lines, by a count of its tables.
+Only longer rounds or fewer shards would remove much of the fixed part.

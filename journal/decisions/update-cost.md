@@ -40,6 +40,18 @@ Earlier profiles at full size had 0.015 cores there in `steady`, and 0.018 on th
 | Unpacked versions that do not own their attributes, to avoid two atomic operations each | Unpacking took 0.025 and 0.022 cores against 0.031 and 0.027, and nothing less in `steady`. `store` took 1.66 µs against 1.68, which does not justify a pointer that can dangle. Reverted with the above. |
 | A faster import through the reused contexts | A wrong guess: `store` took 14.5 s against 13.9. A launch alone starts no keyframe chunk. |
 
+## Against the release
+
+`writes --scale 0.25`, one profiled run each, one after the other on that busy machine. The release had one CPU per node and reached 168,000 updates a second, against 228,000. Figures are µs per update, from the samples of 20 s.
+
+| | main loops | scene loops | gateway loops | `store` | `log` | `heap` | others | all |
+|---|---|---|---|---|---|---|---|---|
+| 3f07c25 | 5.9 | | | 1.4 | 0.4 | 0.3 | 0.4 | 8.4 |
+| 2cb4574b | 3.7 | 2.0 | 1.1 | 1.2 | 0.5 | 0.4 | 0.2 | 9.2 |
+
+So here the release is only 8% cheaper, and the difference is in the loops. The profiler also charges each context switch, of which the release has fewer. The 0.39 was measured at an earlier commit and without the scenario's viewers; the release itself probably misses it too, but was not run beside Valkey.
+The split into loops adds the change queue, a second look-up and prefetch of each head, and the wake-ups. Cheaper fitting of tubes has paid for a part of that. [Pacing the main loops](relay-ticks.md) changed nothing in this scenario.
+
 ## What holds the rest
 
 The profile of `writes` is flat: outside the kernel and the update lists, no function had over 0.04 of 2.0 cores on any thread. These were not built:
