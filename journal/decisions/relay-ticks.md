@@ -56,7 +56,7 @@ Each variant ran for 7 to 9 s. Unchanged threads differed by up to 5% between va
 | 2 | **and scene ticks of 4 ms** | 0.456 | 0.089 | 0.119 | 0.697 | 4,640, 1,720 | 6.75, 9.0 |
 
 The pacing saves 0.19 and 0.16 cores, and the scene tick 0.04 to 0.05. The price is 0.75 ms at the median: a lightly loaded gateway loop is asleep again at 2.9, so its replies wait for the next tick.
-With 600 players there was no measurable gain. `writes --scale 0.25` is unchanged, at 7.2 µs per update in these threads before and after.
+With 600 players the gain was at most 0.02 cores, and the wait rose from 5.4 to 6.2 ms on average, and from 6.25 to 8.25 at p90. `writes --scale 0.25` is unchanged, at 7.2 µs per update in these threads before and after.
 
 Two more pairs compare the former behavior with both changes. Figures are cores of the main loops, relays and scene loops together.
 
