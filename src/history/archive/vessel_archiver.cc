@@ -18,7 +18,8 @@ constexpr Milliseconds kMinCacheDuration = 1min;
 
 Status VesselArchiver::read_record(const Version* stored_head) {
   is_new_ = false;
-  // Such a record holds nothing but the head, which append_versions() replaces.
+  // A vessel with one version has no chunk, and former visitors only if that version lists them.
+  // Its record then holds nothing but the head, which append_versions() replaces.
   if (stored_head != nullptr && stored_head->sequence == 1 &&
       !stored_head->attributes->has_visitors()) {
     head_ = stored_head;

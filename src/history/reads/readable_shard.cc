@@ -88,6 +88,7 @@ void ReadableShard::append_update(const QueuedUpdate& queued) {
   if (queued.is_overwritten && !is_streamed) return;
   const Motion& motion = update.step.motion;
   const OrbitBand band = make_orbit_band(reader_.system_, motion, motion.epoch);
+  // An overwritten update may have been the one that changed the motion.
   if (update.has_new_motion || queued.overwrites)
     reader_.tube_index_->mark_stale(update.vessel, motion, band);
   if (is_serving_)

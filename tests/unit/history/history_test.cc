@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "common/slot.h"
+#include "history/records/vessel_record.h"
 #include "unit/history/history_node.h"
 #include "unit/history/version_generator.h"
 
@@ -51,6 +52,34 @@ class HistoryTest : public testing::Test {
   VersionGenerator generator{1};
   const std::string hash = std::string(32, 'h');
 };
+
+TEST_F(HistoryTest, HostWithOneStoredVersionKeepsItsFormerVisitors) {
+  constexpr VesselId kVisitor{2};
+  v1::VesselAttributes attributes;
+  attributes.add_occupied_ports()->set_visitor_id(kVisitor.value);
+  get_shard().append(std::make_shared<Version>(generator.make_launch(
+      kVessel, generator.generate_orbit(kEarth, UniverseTime(0)), attributes)));
+  get_shard().record_detach(kVessel, kVisitor, UniverseTime(100));
+  node.checkpoint_all();
+  append_burn(kVessel, 1);
+  node.checkpoint_all();
+  const VesselRecord record =
+      read_vessel_record(node.machine.get_store(), ShardId(0), kVessel).value();
+  ASSERT_EQ(record.former_visitors.size(), 1);
+  EXPECT_EQ(record.former_visitors.front().id, kVisitor);
+}
+
+// The last update repeats the motion of one that the reader does not index.
+TEST_F(HistoryTest, IndexFindsTheLastOfSeveralUpdatesWithOneStamp) {
+  launch_vessel(kVessel, UniverseTime(0));
+  ASSERT_EQ(count_contacts(get_shard().find_head(kVessel)->motion, 1000), 1);
+  const Motion overwritten_motion = generator.generate_orbit(kEarth, UniverseTime(500));
+  const Motion last_motion = generator.generate_orbit(kEarth, UniverseTime(500));
+  for (const Motion& motion : {overwritten_motion, last_motion, last_motion})
+    get_shard().append_update({.vessel = kVessel, .motion = motion});
+  EXPECT_EQ(count_contacts(last_motion, 1000), 1);
+  EXPECT_EQ(count_contacts(overwritten_motion, 1000), 0);
+}
 
 TEST_F(HistoryTest, DetailIsExactUntilRetentionEndsAndThenLeavesTheDisk) {
   launch_vessel(kVessel, UniverseTime(0));
