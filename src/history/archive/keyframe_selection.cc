@@ -4,14 +4,10 @@
 
 #include "history/archive/deviation.h"
 #include "history/heads/trajectory_end_checks.h"
+#include "orbit/written_state.h"
 
 namespace subspace {
 namespace {
-
-// Comparing the array would call memcmp().
-bool is_thrusting(const Motion& motion) {
-  return (motion.thrust_um_s2[0] | motion.thrust_um_s2[1] | motion.thrust_um_s2[2]) != 0;
-}
 
 bool can_substitute(const SolarSystem& system, const HistoryOptions& options,
                     const Motion& keyframe, const Motion& exact, TimeInterval interval) {

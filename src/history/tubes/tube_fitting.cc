@@ -7,6 +7,7 @@
 #include "history/reads/vessel_filter.h"
 #include "index/tube_format.h"
 #include "orbit/propagation.h"
+#include "orbit/written_state.h"
 
 namespace subspace {
 namespace {
@@ -37,11 +38,10 @@ std::optional<double> bound_distance_by_sample(const SolarSystem& system, const 
                                                const Tube& segment, CoastSample& sample) {
   const Motion& motion = segment.reference;
   const UniverseTime time(motion.epoch.value & -kSampleInterval.count());
-  const bool has_thrust = reference.thrust_um_s2 != std::array<int32_t, 3>{};
   if (motion.is_landed || reference.is_landed || motion.body != reference.body ||
       segment.interval.start < motion.epoch ||
       segment.interval.end - motion.epoch > kMaxSampledGap ||
-      time - reference.epoch <= (has_thrust ? kThrustDuration : 0ms)) {
+      time - reference.epoch <= (is_thrusting(reference) ? kThrustDuration : 0ms)) {
     return std::nullopt;
   }
   if (sample.time != time) sample = {time, propagate_without_thrust(system, reference, time)};

@@ -79,6 +79,11 @@ std::optional<Tube> make_envelope(const SolarSystem& system, const Tube& deferre
 
 }  // namespace
 
+bool WriteMatcher::ActiveVessel::is_band_expired() const {
+  return !has_deferred_updates && !band.is_empty() &&
+         (!is_thrusting(head_motion) || remaining_idle_count == 0);
+}
+
 WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t shard_count)
     : loop_(loop),
       system_(system),

@@ -60,11 +60,7 @@ class WriteMatcher {
   // A vessel that was written in the last few seconds.
   struct alignas(64) ActiveVessel {
     // When its batch is due. A vessel under thrust is about to be updated again.
-    bool is_band_expired() const {
-      const auto [x, y, z] = head_motion.thrust_um_s2;
-      return !has_deferred_updates && !band.is_empty() &&
-             ((x | y | z) == 0 || remaining_idle_count == 0);
-    }
+    bool is_band_expired() const;
 
     bool has_deferred_updates = false;
     bool is_queued = false;
