@@ -3,15 +3,15 @@
 ## Problem
 
 Scene loops, `store` and RocksDB's threads took 1.5 of 8.6 cores in [`steady`](../measurements/steady-cost.md), and 3.8 of 7.57 µs per update in [`writes`](update-cost.md).
-The aim for `writes` was 5.6 µs in all. **These changes do not reach it.** They save about 6% of the scene loops in `steady`, a fifth of them in `writes`, and about a tenth of `store` in `steady`. Nothing was run at full size on a cluster.
+The aim for `writes` was 5.6 µs in all. **These changes do not reach it.** They save about 6% of the scene loops in `steady`, a fifth of them in `writes`, and 3 to 18% of `store` in `steady`, by the run. Nothing was run at full size on a cluster.
 
 A call-graph profile at full size gave the scene loops 0.87 cores: 0.40 for applying updates, of which 0.16 waited in prefetches, 0.16 for matching and 0.14 for loads.
 An update accessed eleven separate objects. The samples are at the *first* prefetch of each object, 30 to 45 ns each, which suggests that misses of the TLB cost more than the lines do.
 
 ## Measuring
 
-Builds ran side by side on a 32-core Intel virtual machine with a load of 25 to 85, without profile guidance and unchecked. Figures are samples of a profile, in ns per update over three replicas.
-`writes` ran at scale 0.25 with 160,000 to 216,000 updates a second. The unchanged main loops differed by up to 3% within a pair, and single functions by up to 30%.
+The first build of each comparison with the start had logging probes. Builds ran side by side on a 32-core Intel virtual machine with a load of 25 to 85, without profile guidance and unchecked. Figures are samples of a profile, in ns per update over three replicas.
+`writes` ran at scale 0.25 with 160,000 to 216,000 updates a second. The unchanged main loops differed by up to 7% within a pair, and single functions by up to 30%.
 
 ## Scene loops
 
@@ -23,7 +23,7 @@ Builds ran side by side on a 32-core Intel virtual machine with a load of 25 to 
 | **An update that its batch overwrites at the same stamp** is never in effect, so it is neither indexed nor matched unless a feed streams it. | The loop 1,890 to 1,770, after 48 for finding them. Only clients that send several updates in a millisecond gain. |
 | **The first update after a match replaces the band**, so its slot can be prefetched. It was kept for being simpler. | Deferring 279 to 219, and the loop 1,970 to 1,990. In the benchmark below, deferring fell by a quarter, and the total did not. |
 
-With all of these, the loop took 1,990 against 2,530 in one pair. The later build also had the [ticks of 4 ms](relay-ticks.md), which account for about 50.
+With all of these, the loop took 1,990 against 2,530, and 1,470 against 1,820. The later builds also had the [ticks of 4 ms](relay-ticks.md), which account for about 50.
 
 `bench_node_benchmark` with `pilots` has the updates and scenes of one node of `steady`. Its processes differed by up to a quarter, so the table also divides by the writer's unchanged work. Four pairs, before the last row above:
 
@@ -41,11 +41,12 @@ Applying on the scene loop fell by a fifth there. The padding costs some of that
 | change | its own gain |
 |---|---|
 | Two calls of `memcmp()` followed narrow stores to the same bytes, and waited for them: a comparison of the thrust with zero, and one of payloads. | `memcmp()` 97 to 22 and 105 to 20, of which about 20 returned in the payload's own comparison. |
-| A vessel's cached record, attributes and payload are prefetched, and so is the buffer of a long run. | In `steady` at scale 0.1, resuming encoders 118 to 24 and copies 284 to 190; in a second pair, neither fell. `assign_update()` 83 to 69, 108 to 73 and 136 to 71. |
+| A vessel's cached record, attributes and payload are prefetched. | In `steady` at scale 0.1, resuming encoders 118 to 24 and copies 284 to 190; in a second pair, neither fell. |
 | The record of a vessel with one version is not read. | Look-ups in `steady` 367 to 207, in one pair. Most of those vessels were imported, so a long run gains less. |
 | Nor are its memberships, which cannot have started before that version. Most removals are of such debris. | Updating memberships in `steady` at scale 0.15 241 to 95, and `store` 3,140 to 2,590, of which the rest is noise. |
 
-Without the last row, `store` went from 3,390 to 3,110 and from 3,250 to 3,030 in `steady`. In `writes` it went from 1,380 to 1,390, 1,460 to 1,430, 1,060 to 1,000 and 1,610 to 1,590: less than the rows add up to.
+Without the last row, `store` went from 3,390 to 3,110 and from 3,250 to 3,030 in `steady`. In `writes` it went from 1,380 to 1,390, 1,460 to 1,430, 1,060 to 1,000, 1,610 to 1,590 and **1,240 to 1,320, so no gain is established there.**
+The same comparison of the thrust was in the writer's fitting of tubes. Without it, `memcmp()` on the main loops went from 44 to 13, and the fitting from 216 to 197.
 
 ## What failed
 
@@ -53,6 +54,7 @@ Without the last row, `store` went from 3,390 to 3,110 and from 3,250 to 3,030 i
 |---|---|
 | Reusing the memory of RocksDB's write batch | Writing took 224 instead of 175 in `writes`, and 521 instead of 550 in `steady`. Committed and reverted. |
 | A vector instead of a skip list as the memtable of shard state, which is only scanned | Writing 548 to 373, and flushes 296 to 487, which then sort. Committed and reverted. |
+| Prefetching the buffer into which a long run is unpacked | Unpacking 214 to 191, 253 to 241 and 188 to 220. It was in the builds above, and was then removed. |
 | Less compaction of the tubes | See below. |
 
 A program replayed synthetic checkpoints of `steady` into a real store of 2 million imported vessels. In 1,000 s, one node's compactions took 41 s: tubes 20.5, heads 7.3, keyframes 4.8, state 4.0, definitions 3.4 and events 0.9.
@@ -68,7 +70,7 @@ So three nodes need 0.12 cores in the long run, and 0.18 in the first 100 s. For
 The second row would improve a benchmark of a minute and nothing else. The third saves 0.02 cores, but every look-up and listing would probe over twice the files. Universal compaction would in time
 rewrite tens of gigabytes in one job, on the only compaction thread. None was kept.
 
-Checked runs of `steady` at scale 0.05 and of `storm` at 0.04, before the last change to `store`, had no violation.
+Checked runs of `steady` at scale 0.05 and of `storm` at 0.04, before the last change to `store`, had no violation. Simulator seeds 3,300,001 to 3,300,300 passed.
 
 ## What holds the rest
 

@@ -10,7 +10,6 @@ namespace subspace {
 namespace {
 
 constexpr size_t kWordBytes = 8;
-constexpr size_t kPrefetchDistance = 4;
 
 // In the order of PackedUpdate::differences.
 auto& get_component(auto& motion, size_t index) {
@@ -189,12 +188,6 @@ std::span<const Version> VersionRun::unpack_versions(
   for (size_t index = count - 1; index > 0; --index) {
     if (!skip_pointers.empty() && skip_pointers.back().sequence + 1 == buffer[index].sequence)
       skip_pointers = prefetch_last_intervals(skip_pointers);
-    // A long run exceeds the cache, and each reference count waits for the stores before it.
-    if (index >= 2 * kPrefetchDistance) {
-      prefetch_object(&buffer[index - 2 * kPrefetchDistance]);
-      const std::string& payload = buffer[index - kPrefetchDistance].payload;
-      prefetch_bytes(payload.data(), payload.size());
-    }
     reader.read_predecessor(buffer[index], buffer[index - 1]);
   }
   return std::span(buffer).first(count);
