@@ -84,7 +84,9 @@ One run each of 30 requests, 2 million vessels, at a load of 33 (before) and 46 
 | 3 h, 10 km | 62, 100 | 28, 57 |
 | 12 h, 100 km | 246, 657 | 99, 306 |
 
-The median is now at the aim, and **the slowest still misses it**. The index's SIMD filters are the largest part of what remains. They run over all vessels of a node, which answers for a third of them.
+A second run after the change, beside two benchmark scenarios and other builds, gave 25, 45; 104, 168; and 123, 640. The unchanged listings took 1.4 to 2 times as long in it as in the run before the change. One search of each size was compared with brute force, and equals it.
+
+So the median is near the aim, and **the slowest still misses it**. The index's SIMD filters are the largest part of what remains. They run over all vessels of a node, which answers for a third of them.
 
 ## Privacy
 
