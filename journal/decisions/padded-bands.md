@@ -70,7 +70,8 @@ So three nodes need 0.12 cores in the long run, and 0.18 in the first 100 s. For
 The second row would improve a benchmark of a minute and nothing else. The third saves 0.02 cores, but every look-up and listing would probe over twice the files. Universal compaction would in time
 rewrite tens of gigabytes in one job, on the only compaction thread. None was kept.
 
-Checked runs of `steady` at scale 0.05 and of `storm` at 0.04, before the last change to `store`, had no violation. Simulator seeds 3,300,001 to 3,300,300 passed.
+Checked runs of `steady` at scale 0.05 and of `storm` at 0.04, before the last change to `store`, had no violation. Nor had `writes` at scale 0.1 and `faults` at 0.02 with all changes.
+Simulator seeds 3,300,001 to 3,300,300 passed, and 3,301,001 to 3,301,100 with `--crowd`.
 
 ## What holds the rest
 
