@@ -1,5 +1,4 @@
 #include "net/datagram_dispatcher.h"
-#include "common/switch.h"
 
 #include <openssl/rand.h>
 
@@ -20,8 +19,6 @@ DatagramDispatcher::DatagramDispatcher(EventLoop& loop, EntropySource entropy)
     : loop_(loop), entropy_(std::move(entropy)), targets_(loop, kDeadlineResolution) {}
 
 void DatagramDispatcher::dispatch_datagrams(std::span<const Datagram> datagrams) {
-  for (; probe::is_on(5) && datagrams.size() > 12; datagrams = datagrams.subspan(8))
-    dispatch_datagrams(datagrams.first(8));
   for (const Datagram& datagram : datagrams) {
     prefetch_bytes(find_target(datagram), kPrefetchedTargetBytes);
   }

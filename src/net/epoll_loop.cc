@@ -1,5 +1,4 @@
 #include "net/epoll_loop.h"
-#include "common/switch.h"
 
 #include <poll.h>
 #include <sys/epoll.h>
@@ -9,9 +8,6 @@
 #include <algorithm>
 #include <csignal>
 #include <thread>
-#include <filesystem>
-#include <sys/mman.h>
-extern "C" uint8_t __ehdr_start;
 
 #include "common/check.h"
 #include "common/prefetch.h"
@@ -106,57 +102,7 @@ void EpollLoop::run() {
   while (!is_stop_requested_.exchange(false)) run_once(kMaxTimerDelay);
 }
 
-static void set_prefetch_hint(int hint) {
-  static std::mutex mutex;
-  const std::scoped_lock lock(mutex);
-  static int current = 1;
-  static const std::vector<uint8_t*> sites = [] {
-    std::vector<uint8_t*> result;
-    FILE* file = fopen((std::filesystem::read_symlink("/proc/self/exe").string() + ".sites").c_str(), "r");
-    for (unsigned long offset; file != nullptr && fscanf(file, "%lx", &offset) == 1;) {
-      uint8_t* site = &__ehdr_start + offset;
-      while (site[0] != 0x0f || site[1] != 0x18) ++site;
-      mprotect(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(site) & -4096UL), 8192, 7);
-      result.push_back(site + 2);
-    }
-    return result;
-  }();
-  if (std::exchange(current, hint) == hint) return;
-  for (uint8_t* site : sites) *site = (*site & ~0x38) | hint << 3;
-}
-
-static void update_switches(EpollLoop& loop) {
-  static thread_local FILE* const file = []() -> FILE* {
-    usleep(100000);
-    char name[16];
-    pthread_getname_np(pthread_self(), name, sizeof(name));
-    const char* directory = getenv("SWITCH_DIRECTORY");
-    if (directory == nullptr || !std::string_view(name).starts_with("gateway")) return nullptr;
-    return fopen((std::string(directory) + "/switches." + std::to_string(gettid())).c_str(), "w");
-  }();
-  if (file == nullptr) return;
-  static thread_local uint64_t interval = 0;
-  static thread_local Duration cpu_time;
-  const uint64_t next = loop.get_time().time_since_epoch() / 92ms;
-  if (next == interval) return;
-  fprintf(file, "%lu %u %ld", interval, probe::switches, (loop.get_cpu_time() - cpu_time).count());
-  for (uint64_t& count : probe::counts) fprintf(file, " %lu", std::exchange(count, 0));
-  fprintf(file, "\n");
-  if (next % 16 == 0) fflush(file);
-  interval = next;
-  uint64_t hash = next * 0x9e3779b97f4a7c15;
-  hash = (hash ^ hash >> 31) * 0xbf58476d1ce4e5b9;
-  probe::switches = (hash ^ hash >> 29) >> 20 & 255;
-  static const uint32_t mask = getenv("SWITCH_MASK") ? atoi(getenv("SWITCH_MASK")) : 255;
-  static const uint32_t fixed = getenv("SWITCH_ON") ? atoi(getenv("SWITCH_ON")) : 0;
-  if (probe::is_on(7) || (hash >> 50 & 1)) probe::switches &= ~1U;
-  probe::switches = (probe::switches & mask) | fixed;
-  set_prefetch_hint(probe::is_on(0) ? 0 : probe::is_on(7) ? 2 : 1);
-  cpu_time = loop.get_cpu_time();
-}
-
 bool EpollLoop::run_once(Duration max_wait, int max_event_count) {
-  update_switches(*this);
   max_event_count = std::min(max_event_count, kMaxEventsPerIteration);
   const bool is_paced = sleep_until_tick(max_wait);
   if (is_paced != is_paced_) collect_foreign_tasks(is_paced);

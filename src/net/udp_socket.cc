@@ -1,5 +1,4 @@
 #include "net/udp_socket.h"
-#include "common/switch.h"
 
 #include <netinet/in.h>
 #include <sys/epoll.h>
@@ -64,9 +63,9 @@ struct MessageHeaders {
     }
   }
 
-  std::array<iovec, 64> buffers;
-  std::array<LocalAddressMessage, 64> local_addresses;
-  std::array<mmsghdr, 64> headers;
+  std::array<iovec, UdpSocket::kMaxBatchSize> buffers;
+  std::array<LocalAddressMessage, UdpSocket::kMaxBatchSize> local_addresses;
+  std::array<mmsghdr, UdpSocket::kMaxBatchSize> headers;
 };
 
 void send_batch(int socket, int wildcard_family, std::span<Datagram> datagrams) {
@@ -87,7 +86,7 @@ UdpSocket::UdpSocket(EpollLoop& loop, UniqueDescriptor socket, size_t batch_size
       receiver_(std::move(receiver)),
       poll_timer_(loop, [this] { receive_datagrams(); }),
       tasks_(loop) {
-  if (batch_size_ > 1) output_bytes_.reserve(64 * kMaxDatagramBytes);
+  if (batch_size_ > 1) output_bytes_.reserve(batch_size_ * kMaxDatagramBytes);
   loop_.watch_descriptor(socket_.get(), EPOLLIN, *this);
 }
 
@@ -101,8 +100,7 @@ void UdpSocket::send_datagram(const Datagram& datagram) {
   const size_t offset = output_bytes_.size();
   queued.bytes = std::string_view(output_bytes_.append(datagram.bytes)).substr(offset);
   output_.push_back(queued);
-  ++probe::counts[0];
-  if (output_.size() >= (probe::is_on(1) ? 64 : batch_size_)) flush_output();
+  if (output_.size() == batch_size_) flush_output();
 }
 
 void UdpSocket::flush_output() {
@@ -123,7 +121,7 @@ void UdpSocket::receive_datagrams() {
   if (count == 0 && remaining_empty_polls_ > 0) --remaining_empty_polls_;
   const bool is_polling = remaining_empty_polls_ > 0;
   loop_.watch_descriptor(socket_.get(), is_polling ? 0U : uint32_t{EPOLLIN}, *this);
-  if (is_polling) poll_timer_.start(probe::is_on(3) ? 1700us : kPollInterval);
+  if (is_polling) poll_timer_.start(kPollInterval);
 }
 
 size_t UdpSocket::receive_batch() {
@@ -141,7 +139,6 @@ size_t UdpSocket::receive_batch() {
       messages.local_addresses[index].decode_address(wildcard_family_, datagrams[index].address);
   }
   if (count <= 0) return 0;
-  probe::counts[1] += count;
   receiver_(std::span(datagrams).first(count));
   return count;
 }

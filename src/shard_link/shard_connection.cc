@@ -1,5 +1,4 @@
 #include "shard_link/shard_connection.h"
-#include "common/switch.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -48,13 +47,7 @@ void ShardConnection::submit_update(UpdateCommand command, PayloadPatcher& patch
 }
 
 void ShardConnection::send_deferred_updates() {
-  if (!std::exchange(has_deferred_updates_, false)) return;
-  if (!probe::is_on(4)) return schedule_flush();
-  if (!is_attached_) return;
-  calls_.write_unsent_calls(
-      *writer_, context_.network.get_congestion_bytes() / context_.settings.shard_count());
-  if (calls_.is_window_full() && probe_number_ == 0) write_window_probe();
-  writer_->send_frame();
+  if (std::exchange(has_deferred_updates_, false)) schedule_flush();
 }
 
 void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_reply) {

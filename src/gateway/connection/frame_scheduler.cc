@@ -1,5 +1,4 @@
 #include "gateway/connection/frame_scheduler.h"
-#include "common/switch.h"
 
 #include <algorithm>
 
@@ -91,7 +90,7 @@ DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t r
 void FrameScheduler::send_immediate_frames() {
   while (!immediate_queue_.empty()) {
     Batch batch;
-    for (; !immediate_queue_.empty() && batch.size() < (probe::is_on(2) ? 8 : 16);
+    for (; !immediate_queue_.empty() && batch.size() < kFramesPerSlice;
          immediate_queue_.pop_front()) {
       const uint32_t index = immediate_queue_.front();
       if (near_queue_.get_senders().get_deadline(index) == kImmediate) batch.push_back(index);
@@ -112,7 +111,6 @@ void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
   for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
     for (const uint32_t index : indexes) senders.get_owner(index).prefetch_view_state(level);
   }
-  probe::counts[2] += indexes.size();
   const MonotonicTime now = loop_.get_time();
   auto buffer = frame_buffers_.begin();
   for (const uint32_t index : indexes) {
@@ -171,17 +169,14 @@ void FrameScheduler::DeadlineQueue::collect_due_senders(MonotonicTime limit) {
 void FrameScheduler::DeadlineQueue::send_due_frames() {
   const MonotonicTime now = scheduler_.loop_.get_time();
   if (first_bucket_time_ <= now) collect_due_senders(now + kDeadlineSlack);
-  const size_t batch_size = probe::is_on(2) ? 8 : 16;
-  for (size_t count = 0; count < (probe::is_on(1) ? 64 : 16) && !due_senders_.empty(); count += batch_size) {
   Batch batch;
-  for (; !due_senders_.empty() && batch.size() < batch_size; due_senders_.pop_front()) {
+  for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
     // An immediate frame may have taken its place, which is late all the same.
     if (this == &scheduler_.near_queue_) scheduler_.on_deadline_served_(now - deadline);
     if (senders_.get_deadline(index) == kDue) batch.push_back(index);
   }
   scheduler_.send_batch(batch);
-  }
   start_timer();
 }
 

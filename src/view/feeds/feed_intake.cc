@@ -1,5 +1,4 @@
 #include "view/feeds/feed_intake.h"
-#include "common/switch.h"
 
 #include <algorithm>
 
@@ -80,7 +79,7 @@ bool FeedIntake::run_step(Feed& feed) {
 
   ByteReader reader(std::string_view(update.runs()).substr(entry.applied_run_bytes));
   runs_.clear();
-  while (!reader.is_empty() && runs_.size() < (probe::is_on(6) ? 10 : kRunsPerStep)) {
+  while (!reader.is_empty() && runs_.size() < kRunsPerStep) {
     if (!read_run(reader, runs_.emplace_back())) return false;
   }
   entry.applied_run_bytes = update.runs().size() - reader.get_remainder().size();

@@ -1,5 +1,4 @@
 #include "view/player/focus_view.h"
-#include "common/switch.h"
 
 #include <algorithm>
 
@@ -190,9 +189,8 @@ void FocusView::update_table(const RefreshRequest& request) {
   lead_ = request.time - time;
   time_ = std::min(request.time, time);
 
-  static const size_t group = getenv("TICK_GROUP") ? atoi(getenv("TICK_GROUP")) : 1;
   const Milliseconds early =
-      request.frame_interval / static_cast<int64_t>((table_->get_viewers().get_size() + group - 1) / group);
+      request.frame_interval / static_cast<int64_t>(table_->get_viewers().get_size());
   const UniverseTime tick_time = table_->get_next_tick_time();
   const Milliseconds max_early = (tick_time - table_->get_last_tick_time()) / 2;
   const bool has_due_correction = request.log_time + early >= table_->get_correction_deadline();

@@ -1,5 +1,4 @@
 // When a PlayerViewer wakes, and when it asks for a frame.
-#include "common/switch.h"
 
 #include <algorithm>
 
@@ -82,7 +81,6 @@ void PlayerViewer::request_frame_if_due() {
 }
 
 void PlayerViewer::on_wake() {
-  ++probe::counts[4];
   if (!completeness_waiter_.is_linked())
     context_.completeness_signal.add_waiter(completeness_waiter_);
   update_prepared_landing();

@@ -1,5 +1,4 @@
 #include "view/table/scene_table.h"
-#include "common/switch.h"
 
 #include <algorithm>
 
@@ -49,7 +48,6 @@ SceneTable::SceneTable(ViewContext& context, SubscriptionPtr scene,
         notify_viewers();
       }) {
   ++context_.statistics.table_count;
-  ++probe::counts[5];
   account_.degradation = degradation;
   account_.on_degradation_changed = [this] {
     next_tick_time_ = get_time();
@@ -204,7 +202,6 @@ void SceneTable::run_tick() {
   last_tick_time_ = get_time();
   next_tick_time_ = get_time() + lag::get_tick_interval(get_far_lag(degradation_));
   ++tick_count_;
-  ++probe::counts[3];
   is_tick_settled_ = are_subscriptions_settled();
   if (positions_) positions_->reset_jump_limit(get_far_lag(degradation_));
   if (get_time() >= watch_check_time_) release_unneeded_watches();
