@@ -20,7 +20,7 @@ constexpr size_t kMaxRequestedRowCount = 1024;
 constexpr size_t kPrefetchedSceneBytes = 192;
 
 // About 50 pilots under thrust.
-constexpr uint32_t kMinCrowdWritesPerTick = 200;
+constexpr double kMinCrowdWritesPerSecond = 240;
 
 // From profiles. Only their ratios matter, and unlike a stopwatch they ignore preemption.
 constexpr Duration kWriteCost = 30ns;
@@ -212,15 +212,17 @@ void SceneTable::run_tick() {
 }
 
 void SceneTable::report_cost() {
-  const Milliseconds elapsed = get_time() - last_tick_time_;
+  const double elapsed_s = to_seconds(
+      std::max(get_time() - last_tick_time_, lag::get_tick_interval(lag::kMaxFarLag) / 2));
   const uint32_t write_count = cursors_.take_write_count();
   cost_ += kWriteCost * write_count;
-  const double cost = std::chrono::duration<double>(std::exchange(cost_, {})) /
-                      std::max(elapsed, lag::get_tick_interval(lag::kMaxFarLag) / 2);
-  // A degraded table is told of few writes.
+  const double cost = std::chrono::duration<double>(std::exchange(cost_, {})).count() / elapsed_s;
+  // A degraded table is told of few writes, and the tick that degrades it may follow another at
+  // once.
+  const bool is_degraded = std::max(degradation_, account_.degradation) != Degradation::kNone;
   account_.is_crowd =
-      is_large() || (degradation_ == Degradation::kNone ? write_count >= kMinCrowdWritesPerTick
-                                                        : account_.is_crowd);
+      is_large() ||
+      (is_degraded ? account_.is_crowd : write_count >= kMinCrowdWritesPerSecond * elapsed_s);
   context_.quality.report_cost(account_, cost, viewers_.get_size());
 }
 

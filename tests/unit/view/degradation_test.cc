@@ -96,6 +96,15 @@ TEST_F(DegradationTest, ExpensiveViewsDegradeInStepsAndSaySo) {
   EXPECT_EQ(views->get_statistics().degraded_viewer_count, 2);
 }
 
+TEST_F(DegradationTest, CrowdReachesTheLastStepWhateverThePhaseOfItsTicks) {
+  for (Duration phase = 0ms; phase < 3s; phase += 200ms) {
+    run_traffic(3600ms, 100ms);
+    EXPECT_EQ(member->view.size(), 32) << phase / 1ms;
+    run_traffic(9s + phase, 0ms);
+    ASSERT_EQ(member->view.size(), 256);
+  }
+}
+
 TEST_F(DegradationTest, DegradedViewStillDeliversNearUpdatesAndEventsPromptly) {
   run_traffic(5s, 100ms);
   // The outputs are no longer spaced, and no view has been restored yet.
