@@ -95,6 +95,13 @@ void SceneTable::notify_viewers() {
   change_signal_.notify_all();
 }
 
+// Each viewer still wakes when an early tick was due. Most have a frame before then, which runs
+// their relevancy pass and carries its result.
+void SceneTable::notify_viewers_outside_early_tick() {
+  if (!is_in_early_tick_) return notify_viewers();
+  ++change_count_;
+}
+
 void SceneTable::advance_time(UniverseTime time) {
   cursors_.set_time(time);
   if (has_scene_change_) add_new_members();
@@ -196,6 +203,7 @@ bool SceneTable::needs_precision() const {
 }
 
 void SceneTable::run_tick() {
+  is_in_early_tick_ = get_time() < next_tick_time_;
   report_cost();
   degradation_ = account_.degradation;
   cursors_.set_degraded(degradation_ != Degradation::kNone);
@@ -208,7 +216,8 @@ void SceneTable::run_tick() {
   update_all_rows();
   cursors_.apply_corrections();
   cursors_.look_ahead(next_tick_time_ + lag::kFetchLead);
-  notify_viewers();
+  notify_viewers_outside_early_tick();
+  is_in_early_tick_ = false;
 }
 
 void SceneTable::report_cost() {
@@ -321,7 +330,7 @@ void SceneTable::locate_row(RowIndex row, bool is_forced_jump) {
   }
   const uint32_t jump_count = get_jump_count();
   positions_->set_position(row, position, is_forced_jump);
-  if (get_jump_count() != jump_count) notify_viewers();
+  if (get_jump_count() != jump_count) notify_viewers_outside_early_tick();
 }
 
 const PositionTable& SceneTable::get_positions() {
