@@ -102,6 +102,11 @@ void SceneTable::notify_viewers_outside_early_tick() {
   ++change_count_;
 }
 
+// Each viewer wakes for the next tick, which applies the corrections.
+void SceneTable::on_correction_due_earlier(ClusterTime deadline) {
+  if (!subspace_ || get_subspace_time(*subspace_, deadline) < next_tick_time_) notify_viewers();
+}
+
 void SceneTable::advance_time(UniverseTime time) {
   cursors_.set_time(time);
   if (has_scene_change_) add_new_members();
@@ -208,7 +213,10 @@ void SceneTable::run_tick() {
   degradation_ = account_.degradation;
   cursors_.set_degraded(degradation_ != Degradation::kNone);
   last_tick_time_ = get_time();
-  next_tick_time_ = get_time() + lag::get_tick_interval(get_far_lag(degradation_));
+  const bool has_corrections = get_correction_deadline() != kEndOfClusterTime;
+  next_tick_time_ =
+      get_time() + (has_corrections ? lag::kTickIntervalAfterCorrections
+                                    : lag::get_tick_interval(get_far_lag(degradation_)));
   ++tick_count_;
   is_tick_settled_ = are_subscriptions_settled();
   if (positions_) positions_->reset_jump_limit(get_far_lag(degradation_));

@@ -115,6 +115,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   };
 
   void on_due_earlier() override { notify_viewers(); }
+  void on_correction_due_earlier(ClusterTime deadline) override;
   void on_version_changed(RowIndex row, const HeldVersion* previous) override;
   bool can_omit_hidden_vessels() const override { return true; }
 

@@ -59,10 +59,30 @@ TEST_F(TickTest, IdleViewerSeesEachVesselEnterWithinTheFarLag) {
   idle_player.frame_delay = 76ms;
   for (int count = 0; count < 100; ++count) {
     // After 3 s, it is just inside the view radius.
-    const VesselId vessel = launch_nearby({0, 0, -(settings.view_radius_m() + 14.9e3)}, {0, 0, 5e3});
+    const VesselId vessel =
+        launch_nearby({0, 0, -(settings.view_radius_m() + 14.9e3)}, {0, 0, 5e3});
     run_with_frames(pilot, 3s + lag::kMaxFarLag);
     ASSERT_TRUE(idle_player.view.contains(vessel)) << count;
     ASSERT_EQ(idle_player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  }
+}
+
+TEST_F(TickTest, IdleViewerGetsEachCorrectionWithinTheFarLag) {
+  const VesselId vessel = launch_nearby({100, 0, 0});
+  TestPlayer pilot(*this, get_time() + 10s, make_focus(focus));
+  TestPlayer idle_player(*this, get_time() + 10s, make_focus(focus));
+  idle_player.frame_delay = 76ms;
+  // While it has a live viewer, the data node does not delay the writes.
+  std::optional<TestPlayer> live_player;
+  for (int count = 0; count < 200; ++count) {
+    if (count == 100) live_player.emplace(*this, get_time(), make_focus(focus));
+    run_with_frames(pilot, Milliseconds(random.generate_below(500)));
+    update_vessel(vessel, get_current_motion(vessel));
+    const uint64_t sequence = find_version(vessel)->sequence;
+    run_with_frames(pilot, 300ms);
+    if (random.generate_bool(0.5)) update_vessel(vessel, get_current_motion(vessel));
+    run_with_frames(pilot, lag::kMaxFarLag - 300ms);
+    ASSERT_GE(idle_player.view.at(vessel)->sequence, sequence) << count;
   }
 }
 
