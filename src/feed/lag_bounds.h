@@ -90,9 +90,6 @@ inline constexpr Milliseconds kMaxTickAdvance = 150ms;
 static_assert(kMinTotalCorrectionDelay <= kMaxCorrectionDelay + kGatewayCorrectionDelay);
 static_assert(kMinTotalCorrectionDelay + kMaxTickAdvance >=
               get_tick_interval(kMaxFarLag) + kMaxLogTimeSkew);
-// Further corrections are then due after the next tick, unless a feed took over 20 ms for them.
-inline constexpr Milliseconds kTickIntervalAfterCorrections = kMinTotalCorrectionDelay - 20ms;
-static_assert(kTickIntervalAfterCorrections <= get_tick_interval(kMaxFarLag));
 // To a gateway, an update is a correction if the viewer passed its stamp this long ago.
 inline constexpr Milliseconds kMinCorrectionAge = 2s;
 // A scene's window starts this long before its first viewer's time, for viewers on other shards.

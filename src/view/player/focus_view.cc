@@ -14,9 +14,6 @@ constexpr double kJumpReachFactor = 1.1;
 constexpr Milliseconds kMaxLandingIdleTime = 3s;
 // Bounds what a shard that stalls again and again costs in changes of table.
 constexpr Milliseconds kMinMergeDelay = 5s;
-// The frames of a few viewers follow the same writes, so the last before a tick is due may run it.
-// More viewers have frames at more times, and each further tick costs them more passes.
-constexpr int64_t kViewersPerFrameTime = 3;
 
 bool awaits_object_store(const CursorTable& cursors) {
   return std::ranges::any_of(cursors.get_rows(), [](const CursorTable::Row& row) {
@@ -192,9 +189,8 @@ void FocusView::update_table(const RefreshRequest& request) {
   lead_ = request.time - time;
   time_ = std::min(request.time, time);
 
-  const auto viewer_count = static_cast<int64_t>(table_->get_viewers().get_size());
   const Milliseconds early =
-      request.frame_interval / (1 + (viewer_count - 1) / kViewersPerFrameTime);
+      request.frame_interval / static_cast<int64_t>(table_->get_viewers().get_size());
   const UniverseTime tick_time = table_->get_next_tick_time();
   const Milliseconds max_early = (tick_time - table_->get_last_tick_time()) / 2;
   const bool has_due_correction = request.log_time + early >= table_->get_correction_deadline();

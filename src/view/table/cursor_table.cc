@@ -276,7 +276,7 @@ bool CursorTable::schedule_write(RowIndex index, const ReportedWrite& write) {
     deadline = std::max(deadline, context_.clock.get_time() + lag::kGatewayCorrectionDelay);
     if (deadline >= correction_deadline_) return false;
     correction_deadline_ = deadline;
-    owner_.on_correction_due_earlier(deadline);
+    owner_.on_due_earlier();
   } else if (!row.near_readers.empty()) {
     for (const auto& [reader, entry_index] : row.near_readers)
       reader->on_near_write(entry_index, write);

@@ -36,9 +36,8 @@ class CursorTable final : private VesselObserver {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // get_event_time() has become earlier.
+    // get_event_time() or get_correction_deadline() has become earlier.
     virtual void on_due_earlier() = 0;
-    virtual void on_correction_due_earlier(ClusterTime /*deadline*/) { on_due_earlier(); }
     // It must not add rows. `previous` may be null.
     virtual void on_version_changed(RowIndex row, const HeldVersion* previous) = 0;
     // Whether the row of a hidden vessel is known and has no version. Otherwise it is missing.

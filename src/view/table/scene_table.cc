@@ -95,18 +95,6 @@ void SceneTable::notify_viewers() {
   change_signal_.notify_all();
 }
 
-// Each viewer still wakes when an early tick was due. Most have a frame before then, which runs
-// their relevancy pass and carries its result.
-void SceneTable::notify_viewers_outside_early_tick() {
-  if (!is_in_early_tick_) return notify_viewers();
-  ++change_count_;
-}
-
-// Each viewer wakes for the next tick, which applies the corrections.
-void SceneTable::on_correction_due_earlier(ClusterTime deadline) {
-  if (!subspace_ || get_subspace_time(*subspace_, deadline) < next_tick_time_) notify_viewers();
-}
-
 void SceneTable::advance_time(UniverseTime time) {
   cursors_.set_time(time);
   if (has_scene_change_) add_new_members();
@@ -208,15 +196,11 @@ bool SceneTable::needs_precision() const {
 }
 
 void SceneTable::run_tick() {
-  is_in_early_tick_ = get_time() < next_tick_time_;
   report_cost();
   degradation_ = account_.degradation;
   cursors_.set_degraded(degradation_ != Degradation::kNone);
   last_tick_time_ = get_time();
-  const bool has_corrections = get_correction_deadline() != kEndOfClusterTime;
-  next_tick_time_ =
-      get_time() + (has_corrections ? lag::kTickIntervalAfterCorrections
-                                    : lag::get_tick_interval(get_far_lag(degradation_)));
+  next_tick_time_ = get_time() + lag::get_tick_interval(get_far_lag(degradation_));
   ++tick_count_;
   is_tick_settled_ = are_subscriptions_settled();
   if (positions_) positions_->reset_jump_limit(get_far_lag(degradation_));
@@ -224,8 +208,7 @@ void SceneTable::run_tick() {
   update_all_rows();
   cursors_.apply_corrections();
   cursors_.look_ahead(next_tick_time_ + lag::kFetchLead);
-  notify_viewers_outside_early_tick();
-  is_in_early_tick_ = false;
+  notify_viewers();
 }
 
 void SceneTable::report_cost() {
@@ -338,7 +321,7 @@ void SceneTable::locate_row(RowIndex row, bool is_forced_jump) {
   }
   const uint32_t jump_count = get_jump_count();
   positions_->set_position(row, position, is_forced_jump);
-  if (get_jump_count() != jump_count) notify_viewers_outside_early_tick();
+  if (get_jump_count() != jump_count) notify_viewers();
 }
 
 const PositionTable& SceneTable::get_positions() {

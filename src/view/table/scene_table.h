@@ -51,8 +51,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   void advance_time(UniverseTime time);
   // Also applies all updates, and locates every row at the table's time.
   void update_all_rows();
-  // The periodic update_all_rows(), after which every viewer runs a relevancy pass. It is early
-  // before get_next_tick_time(), and those passes may then wait until that time.
+  // The periodic update_all_rows(), after which every viewer runs a relevancy pass.
   void run_tick();
   // A degraded table leaves corrections to its ticks.
   ClusterTime get_correction_deadline() const {
@@ -100,7 +99,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
     return positions_ ? positions_->get_jump_count() : cursors_.get_event_revision();
   }
 
-  // Rises whenever viewers have work. The signal is notified if that is due sooner than they know.
+  // Rises, and notifies the signal, whenever viewers may have work sooner than they know.
   uint32_t get_change_count() const { return change_count_; }
   Signal& get_change_signal() { return change_signal_; }
 
@@ -115,12 +114,10 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   };
 
   void on_due_earlier() override { notify_viewers(); }
-  void on_correction_due_earlier(ClusterTime deadline) override;
   void on_version_changed(RowIndex row, const HeldVersion* previous) override;
   bool can_omit_hidden_vessels() const override { return true; }
 
   void notify_viewers();
-  void notify_viewers_outside_early_tick();
   void add_new_members();
   bool are_subscriptions_settled();
   RowIndex add_row(HeldVessel& vessel, UniverseTime first_time);
@@ -150,7 +147,6 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   bool is_tick_settled_ = false;
   bool is_duplicate_ = false;
   bool are_visitors_stale_ = false;
-  bool is_in_early_tick_ = false;
   // The error bound of `positions_` is derived from it.
   const uint32_t initial_view_radius_m_ = context_.settings.view_radius_m();
   // Their visitors have yet to be required.
