@@ -72,7 +72,6 @@ void VisibleSet::move_to_table(SceneTable& table) {
     if (was_near && entry.is_relevant) near_indexes.push_back(index);
   }
   table_ = &table;
-  marked_generation_ = 0;
   for (const uint32_t index : near_indexes) set_near(index, true);
 }
 
@@ -92,7 +91,6 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool is_t
       // The vessel may have gained a row since it lost one.
       set_near(index, false);
       set_row(index, table_->find_row(entry.sent->vessel));
-      mark_entry(index);
       relevance = take_relevance(entry.row);
       may_have_lost_rows_ |= entry.row == kNoRow;
     }
@@ -176,22 +174,13 @@ void VisibleSet::set_near(uint32_t index, bool is_near) {
 }
 
 void VisibleSet::mark_changed_entries() {
-  const CursorTable& cursors = table_->get_cursors();
-  const auto mark_if_changed = [&, end_time = cursors.get_look_ahead_end()](uint32_t index) {
+  const UniverseTime look_ahead_end = table_->get_cursors().get_look_ahead_end();
+  for (uint32_t index = 0; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
-    if (!entry.is_relevant) return;
+    if (!entry.is_relevant) continue;
     const CursorTable::Row& row = get_row(entry);
-    if (row.version != entry.sent || (entry.is_near && row.change_time <= end_time))
+    if (row.version != entry.sent || (entry.is_near && row.change_time <= look_ahead_end))
       mark_entry(index);
-  };
-  const uint32_t generation = cursors.get_active_generation();
-  if (std::exchange(marked_generation_, generation) != generation ||
-      2 * cursors.get_active_rows().size() > entries_.size()) {
-    for (uint32_t index = 0; index < entries_.size(); ++index) mark_if_changed(index);
-    return;
-  }
-  for (const RowIndex row : cursors.get_active_rows()) {
-    if (const uint32_t index = find_entry(row); index < entries_.size()) mark_if_changed(index);
   }
 }
 

@@ -129,8 +129,6 @@ class VisibleSet final : private NearReader {
   // Null once take_changes() has run.
   HeldVersionPtr early_version_;
   bool may_have_lost_rows_ = false;
-  // Of the table's active rows, at the last mark_changed_entries(). Zero before it.
-  uint32_t marked_generation_ = 0;
   // A hash of each entry's row, which is zero only for kNoRow.
   std::string row_tags_;
 };

@@ -7,11 +7,6 @@
 #include "view/table/visit_prefetched.h"
 
 namespace subspace {
-namespace {
-
-constexpr Milliseconds kGenerationDuration = 8s;
-
-}  // namespace
 
 CursorTable::CursorTable(ViewContext& context, Owner& owner, UniverseTime time)
     : time_(time),
@@ -25,7 +20,6 @@ void CursorTable::clear_rows() {
       rows_, [](const Row& row) { prefetch_object(row.vessel); },
       [this](const Row& row) { stop_observing(row); });
   rows_.clear();
-  active_rows_.clear();
 }
 
 RowIndex CursorTable::add_row(HeldVessel& vessel, UniverseTime first_time) {
@@ -41,7 +35,6 @@ void CursorTable::lower_first_time(RowIndex index, UniverseTime first_time) {
   Row& row = rows_[index];
   if (row.state != RowState::kDormant || first_time >= row.change_time) return;
   row.change_time = first_time;
-  activate_row(index);
   if (first_time <= time_ || may_have_event(row)) add_to_event_list(index);
 }
 
@@ -49,7 +42,6 @@ void CursorTable::release_row(RowIndex index) {
   Row& row = rows_[index];
   stop_observing(row);
   set_state(row, RowState::kReleased);
-  activate_row(index);
   row.change_time = kEndOfTime;
   row.head = nullptr;
   row.is_blocked = false;
@@ -87,26 +79,12 @@ void CursorTable::prefetch_versions(const Row& row) {
   row.head != nullptr ? prefetch_object(row.head) : prefetch_object(row.vessel);
 }
 
-absl::InlinedVector<RowIndex, 256> CursorTable::list_changing_rows(UniverseTime time) {
-  if (time > generation_end_) {
-    generation_end_ = time + kGenerationDuration;
-    ++active_generation_;
-    active_rows_.clear();
-    for (RowIndex index = 0; index < rows_.size(); ++index) {
-      rows_[index].is_active = false;
-      if (rows_[index].change_time <= generation_end_) activate_row(index);
-    }
-  }
+absl::InlinedVector<RowIndex, 256> CursorTable::list_changing_rows(UniverseTime time) const {
   absl::InlinedVector<RowIndex, 256> indexes;
-  for (const RowIndex index : active_rows_) {
+  for (RowIndex index = 0; index < rows_.size(); ++index) {
     if (rows_[index].change_time <= time) indexes.push_back(index);
   }
   return indexes;
-}
-
-void CursorTable::activate_row(RowIndex index) {
-  if (std::exchange(rows_[index].is_active, true)) return;
-  active_rows_.push_back(index);
 }
 
 void CursorTable::advance_all_rows() {
@@ -129,7 +107,6 @@ Timeline::Selection CursorTable::find_selection(const Row& row) const {
 
 void CursorTable::select_version(RowIndex index) {
   Row& row = rows_[index];
-  activate_row(index);
   if (std::exchange(row.is_muted, false)) find_observation(row).is_muted = false;
   const bool was_dormant = row.state == RowState::kDormant;
   const Timeline::Selection selection = find_selection(row);
@@ -280,7 +257,6 @@ void CursorTable::prefetch_write(uint32_t index, int level) const {
 bool CursorTable::on_write(uint32_t index, const ReportedWrite& write) {
   Row& row = rows_[index];
   ++write_count_;
-  activate_row(index);
   if (row.state != RowState::kDormant) row.change_time = std::min(row.change_time, write.stamp);
   row.is_muted = schedule_write(index, write);
   row.head = row.is_muted ? nullptr : write.head;
@@ -318,7 +294,6 @@ void CursorTable::on_range_added(uint32_t index) {
   row.head = nullptr;
   if (row.state != RowState::kMissing) return;
   row.change_time = kDistantPast;
-  activate_row(index);
   add_to_event_list(index);
 }
 

@@ -67,7 +67,6 @@ class CursorTable final : private VesselObserver {
     bool is_in_correction_list = false;
     // As its observation.
     bool is_muted = false;
-    bool is_active = false;
   };
 
   static constexpr uint32_t kLoggedRevisionCount = 32;
@@ -109,11 +108,6 @@ class CursorTable final : private VesselObserver {
   void look_ahead(UniverseTime end_time);
   UniverseTime get_look_ahead_end() const { return look_ahead_end_; }
 
-  // Includes every row that has changed since the generation began, or may until the look-ahead's
-  // end. Most rows coast or are landed, and ticks do not read them.
-  std::span<const RowIndex> get_active_rows() const { return active_rows_; }
-  uint32_t get_active_generation() const { return active_generation_; }
-
   // When apply_events() has work.
   UniverseTime get_event_time() const { return event_time_; }
   void apply_events();
@@ -147,8 +141,7 @@ class CursorTable final : private VesselObserver {
   // Returns true if further updates would change nothing until the row advances.
   bool schedule_write(RowIndex index, const ReportedWrite& write);
   // Those whose version may change until `time`.
-  absl::InlinedVector<RowIndex, 256> list_changing_rows(UniverseTime time);
-  void activate_row(RowIndex index);
+  absl::InlinedVector<RowIndex, 256> list_changing_rows(UniverseTime time) const;
   HeldVessel::Observation& find_observation(const Row& row) const;
   Timeline::Selection find_selection(const Row& row) const;
   void select_version(RowIndex index);
@@ -177,10 +170,6 @@ class CursorTable final : private VesselObserver {
   // The rows that are missing or blocked, or may have an event by `look_ahead_end_`.
   std::vector<RowIndex> event_list_;
   std::vector<RowIndex> correction_list_;
-  // Every other row has a change_time after `generation_end_`.
-  std::vector<RowIndex> active_rows_;
-  UniverseTime generation_end_ = kDistantPast;
-  uint32_t active_generation_ = 0;
   Waiter low_watermark_waiter_;
   // A ring, by revision.
   std::vector<RowIndex> revised_rows_ = std::vector<RowIndex>(kLoggedRevisionCount);

@@ -241,7 +241,6 @@ void SceneTable::prefetch_pass(RowIndex anchor_row) const {
   prefetch_object(&watches_);
   prefetch_bytes(scene_.get(), kPrefetchedSceneBytes);
   prefetch_bytes(rows.data(), std::min(rows.size_bytes(), kMaxPrefetchBytes));
-  __builtin_prefetch(cursors_.get_active_rows().data());
   if (anchor_row < rows.size()) prefetch_object(&rows[anchor_row]);
   if (!positions_) return;
   const std::span<const Position> positions = positions_->get_positions();

@@ -19,7 +19,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
                          private CursorTable::Owner {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 680;
+  static constexpr size_t kFrameBytes = 640;
 
   // Without `scene`, the table only finds a focus, and has no positions. Without `subspace`, it
   // belongs to one warping viewer.
