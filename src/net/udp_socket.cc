@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kPollInterval = 800us;
 // Long iterations must still keep up with the arrivals.
 constexpr size_t kMaxBatchesPerPoll = 64;
+// Its receivers prefetch the state of a whole batch.
+constexpr size_t kMaxReceiveBatchSize = 32;
 constexpr size_t kMinBatchSizeForPolling = 3;
 constexpr int kMaxEmptyPolls = 4;
 
@@ -111,11 +113,12 @@ void UdpSocket::flush_output() {
 
 void UdpSocket::receive_datagrams() {
   const auto self = shared_from_this();
-  size_t count = receive_batch();
+  const size_t batch_size = std::min(batch_size_, kMaxReceiveBatchSize);
+  size_t count = receive_batch(batch_size);
   for (size_t batch_count = 1;
-       batch_size_ > 1 && batch_count < kMaxBatchesPerPoll && count == batch_count * batch_size_;
+       batch_size > 1 && batch_count < kMaxBatchesPerPoll && count == batch_count * batch_size;
        ++batch_count) {
-    count += receive_batch();
+    count += receive_batch(batch_size);
   }
   if (count >= kMinBatchSizeForPolling) remaining_empty_polls_ = kMaxEmptyPolls;
   if (count == 0 && remaining_empty_polls_ > 0) --remaining_empty_polls_;
@@ -124,15 +127,15 @@ void UdpSocket::receive_datagrams() {
   if (is_polling) poll_timer_.start(kPollInterval);
 }
 
-size_t UdpSocket::receive_batch() {
-  std::array<std::array<char, kMaxDatagramBytes>, kMaxBatchSize> storage;
-  std::array<Datagram, kMaxBatchSize> datagrams{};
-  for (size_t index = 0; index < batch_size_; ++index) {
+size_t UdpSocket::receive_batch(size_t batch_size) {
+  std::array<std::array<char, kMaxDatagramBytes>, kMaxReceiveBatchSize> storage;
+  std::array<Datagram, kMaxReceiveBatchSize> datagrams{};
+  for (size_t index = 0; index < batch_size; ++index) {
     datagrams[index].bytes = {storage[index].data(), kMaxDatagramBytes};
   }
-  MessageHeaders messages{std::span(datagrams).first(batch_size_), wildcard_family_};
+  MessageHeaders messages{std::span(datagrams).first(batch_size), wildcard_family_};
   // An error reports an ICMP message, which is not authentic. Reading clears it.
-  const int count = recvmmsg(socket_.get(), messages.headers.data(), batch_size_, 0, nullptr);
+  const int count = recvmmsg(socket_.get(), messages.headers.data(), batch_size, 0, nullptr);
   for (int index = 0; index < count; ++index) {
     datagrams[index].bytes = {storage[index].data(), messages.headers[index].msg_len};
     if (wildcard_family_ != AF_UNSPEC)

@@ -22,7 +22,7 @@ class UdpSocket final : public DatagramSender,
  public:
   using Receiver = std::function<void(std::span<const Datagram>)>;
 
-  static constexpr size_t kMaxBatchSize = 32;
+  static constexpr size_t kMaxBatchSize = 64;
 
   // One system call carries at most `batch_size` datagrams. An incomplete batch is sent before the
   // loop waits again.
@@ -34,7 +34,7 @@ class UdpSocket final : public DatagramSender,
  private:
   void on_ready(uint32_t /*events*/) override { receive_datagrams(); }
   void receive_datagrams();
-  size_t receive_batch();
+  size_t receive_batch(size_t batch_size);
   void flush_output();
 
   EpollLoop& loop_;

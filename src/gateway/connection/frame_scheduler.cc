@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/prefetch.h"
+#include "common/time_slice.h"
 #include "model/protocol.h"
 
 namespace subspace {
@@ -12,9 +13,11 @@ namespace {
 
 // The next bucket goes with those that are due, which saves wake-ups.
 constexpr Duration kDeadlineSlack = 1ms;
-// A quarter of a millisecond of sends, after which requests and commits get their turn.
-constexpr size_t kFramesPerSlice = 16;
-using Batch = absl::InlinedVector<uint32_t, kFramesPerSlice>;
+// The state of this many frames fits the first-level cache.
+constexpr size_t kFramesPerBatch = 8;
+using Batch = absl::InlinedVector<uint32_t, kFramesPerBatch>;
+// The datagrams of a slice leave in one system call after it.
+constexpr size_t kMaxBatchesPerSlice = 8;
 // Deadlines below any other, of the senders that are queued.
 constexpr MonotonicTime kImmediate = MonotonicTime::min();
 constexpr MonotonicTime kDue = kImmediate + 1ns;
@@ -48,7 +51,7 @@ FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duratio
       delivery_delay_(delivery_delay),
       broadcast_delay_(broadcast_delay),
       on_deadline_served_(std::move(on_deadline_served)),
-      frame_buffers_(kFramesPerSlice),
+      frame_buffers_(kFramesPerBatch),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
@@ -90,7 +93,7 @@ DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t r
 void FrameScheduler::send_immediate_frames() {
   while (!immediate_queue_.empty()) {
     Batch batch;
-    for (; !immediate_queue_.empty() && batch.size() < kFramesPerSlice;
+    for (; !immediate_queue_.empty() && batch.size() < kFramesPerBatch;
          immediate_queue_.pop_front()) {
       const uint32_t index = immediate_queue_.front();
       if (near_queue_.get_senders().get_deadline(index) == kImmediate) batch.push_back(index);
@@ -169,15 +172,23 @@ void FrameScheduler::DeadlineQueue::collect_due_senders(MonotonicTime limit) {
 void FrameScheduler::DeadlineQueue::send_due_frames() {
   const MonotonicTime now = scheduler_.loop_.get_time();
   if (first_bucket_time_ <= now) collect_due_senders(now + kDeadlineSlack);
+  const TimeSlice slice(scheduler_.loop_);
+  size_t batch_count = 0;
+  do {
+    send_next_batch(now);
+  } while (!due_senders_.empty() && ++batch_count < kMaxBatchesPerSlice && !slice.has_expired());
+  start_timer();
+}
+
+void FrameScheduler::DeadlineQueue::send_next_batch(MonotonicTime now) {
   Batch batch;
-  for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
+  for (; !due_senders_.empty() && batch.size() < kFramesPerBatch; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
     // An immediate frame may have taken its place, which is late all the same.
     if (this == &scheduler_.near_queue_) scheduler_.on_deadline_served_(now - deadline);
     if (senders_.get_deadline(index) == kDue) batch.push_back(index);
   }
   scheduler_.send_batch(batch);
-  start_timer();
 }
 
 void FrameScheduler::DeadlineQueue::start_timer() {

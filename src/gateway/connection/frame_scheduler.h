@@ -97,6 +97,7 @@ class FrameScheduler {
     std::vector<uint32_t>& get_bucket(MonotonicTime time);
     void collect_due_senders(MonotonicTime limit);
     void send_due_frames();
+    void send_next_batch(MonotonicTime now);
     void start_timer();
 
     FrameScheduler& scheduler_;
