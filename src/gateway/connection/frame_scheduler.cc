@@ -16,8 +16,8 @@ constexpr Duration kDeadlineSlack = 1ms;
 // The state of this many frames fits the first-level cache.
 constexpr size_t kFramesPerBatch = 8;
 using Batch = absl::InlinedVector<uint32_t, kFramesPerBatch>;
-// Their sends take about half a millisecond, after which requests and commits get their turn.
-constexpr size_t kMaxFramesPerSlice = 8 * kFramesPerBatch;
+// The datagrams of a slice leave in one system call after it.
+constexpr size_t kMaxBatchesPerSlice = 8;
 // Deadlines below any other, of the senders that are queued.
 constexpr MonotonicTime kImmediate = MonotonicTime::min();
 constexpr MonotonicTime kDue = kImmediate + 1ns;
@@ -51,7 +51,7 @@ FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duratio
       delivery_delay_(delivery_delay),
       broadcast_delay_(broadcast_delay),
       on_deadline_served_(std::move(on_deadline_served)),
-      frame_buffers_(kMaxFramesPerSlice),
+      frame_buffers_(kFramesPerBatch),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
@@ -92,34 +92,18 @@ DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t r
 
 void FrameScheduler::send_immediate_frames() {
   while (!immediate_queue_.empty()) {
-    send_slice([this](Batch& batch) {
+    Batch batch;
+    for (; !immediate_queue_.empty() && batch.size() < kFramesPerBatch;
+         immediate_queue_.pop_front()) {
       const uint32_t index = immediate_queue_.front();
-      immediate_queue_.pop_front();
       if (near_queue_.get_senders().get_deadline(index) == kImmediate) batch.push_back(index);
-      return !immediate_queue_.empty();
-    });
+    }
+    send_batch(batch);
   }
   is_flush_posted_ = false;
 }
 
-void FrameScheduler::send_slice(const auto& take_sender) {
-  const TimeSlice slice(loop_);
-  absl::InlinedVector<uint32_t, kMaxFramesPerSlice> indexes;
-  bool has_more = true;
-  do {
-    Batch batch;
-    while (has_more && batch.size() < kFramesPerBatch) has_more = take_sender(batch);
-    assemble_batch(batch, std::span(frame_buffers_).subspan(indexes.size()));
-    indexes.insert(indexes.end(), batch.begin(), batch.end());
-  } while (has_more && indexes.size() < kMaxFramesPerSlice && !slice.has_expired());
-  const MonotonicTime now = loop_.get_time();
-  for (const uint32_t index : indexes) {
-    if (FrameSender* sender = near_queue_.get_senders().find_owner(index)) sender->send_frame(now);
-  }
-}
-
-void FrameScheduler::assemble_batch(std::span<const uint32_t> indexes,
-                                    std::span<std::string> buffers) {
+void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
   DeadlineTable<FrameSender>& senders = near_queue_.get_senders();
   for (const uint32_t index : indexes) {
     prefetch_bytes(&senders.get_owner(index), kPrefetchedSenderBytes);
@@ -131,11 +115,14 @@ void FrameScheduler::assemble_batch(std::span<const uint32_t> indexes,
     for (const uint32_t index : indexes) senders.get_owner(index).prefetch_view_state(level);
   }
   const MonotonicTime now = loop_.get_time();
-  auto buffer = buffers.begin();
+  auto buffer = frame_buffers_.begin();
   for (const uint32_t index : indexes) {
     senders.set_deadline(index, kUnscheduled);
     far_queue_.get_senders().set_deadline(index, kUnscheduled);
     if (FrameSender* sender = senders.find_owner(index)) sender->assemble_frame(now, *buffer++);
+  }
+  for (const uint32_t index : indexes) {
+    if (FrameSender* sender = senders.find_owner(index)) sender->send_frame(now);
   }
 }
 
@@ -185,16 +172,23 @@ void FrameScheduler::DeadlineQueue::collect_due_senders(MonotonicTime limit) {
 void FrameScheduler::DeadlineQueue::send_due_frames() {
   const MonotonicTime now = scheduler_.loop_.get_time();
   if (first_bucket_time_ <= now) collect_due_senders(now + kDeadlineSlack);
-  if (due_senders_.empty()) return start_timer();
-  scheduler_.send_slice([&](Batch& batch) {
+  const TimeSlice slice(scheduler_.loop_);
+  size_t batch_count = 0;
+  do {
+    send_next_batch(now);
+  } while (!due_senders_.empty() && ++batch_count < kMaxBatchesPerSlice && !slice.has_expired());
+  start_timer();
+}
+
+void FrameScheduler::DeadlineQueue::send_next_batch(MonotonicTime now) {
+  Batch batch;
+  for (; !due_senders_.empty() && batch.size() < kFramesPerBatch; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
-    due_senders_.pop_front();
     // An immediate frame may have taken its place, which is late all the same.
     if (this == &scheduler_.near_queue_) scheduler_.on_deadline_served_(now - deadline);
     if (senders_.get_deadline(index) == kDue) batch.push_back(index);
-    return !due_senders_.empty();
-  });
-  start_timer();
+  }
+  scheduler_.send_batch(batch);
 }
 
 void FrameScheduler::DeadlineQueue::start_timer() {

@@ -43,7 +43,7 @@ class FrameSender {
 
   uint32_t get_sender_index() const { return index_; }
 
-  // A slice assembles all its frames before it sends any, because a system call evicts the code and
+  // A batch assembles all its frames before it sends any, because a system call evicts the code and
   // the data of an assembly from the cache. `buffer` belongs to the sender until send_frame().
   virtual void assemble_frame(MonotonicTime /*now*/, std::string& /*buffer*/) {}
   virtual void send_frame(MonotonicTime now) = 0;
@@ -97,6 +97,7 @@ class FrameScheduler {
     std::vector<uint32_t>& get_bucket(MonotonicTime time);
     void collect_due_senders(MonotonicTime limit);
     void send_due_frames();
+    void send_next_batch(MonotonicTime now);
     void start_timer();
 
     FrameScheduler& scheduler_;
@@ -113,10 +114,7 @@ class FrameScheduler {
   };
 
   void send_immediate_frames();
-  // `take_sender` takes one entry from a queue that is not empty, adds its sender to the given
-  // batch unless it is obsolete, and returns whether the queue has more.
-  void send_slice(const auto& take_sender);
-  void assemble_batch(std::span<const uint32_t> indexes, std::span<std::string> buffers);
+  void send_batch(std::span<const uint32_t> indexes);
 
   EventLoop& loop_;
   const Duration delivery_delay_;
@@ -125,7 +123,7 @@ class FrameScheduler {
   DeadlineQueue near_queue_{*this, SchedulingClass::kNearUpdate};
   DeadlineQueue far_queue_{*this, SchedulingClass::kFarUpdate};
   std::deque<uint32_t> immediate_queue_;
-  // One for each sender of a slice.
+  // One for each sender of a batch.
   std::vector<std::string> frame_buffers_;
   bool is_flush_posted_ = false;
   TaskScope tasks_;
