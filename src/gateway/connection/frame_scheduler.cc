@@ -13,11 +13,12 @@ namespace {
 
 // The next bucket goes with those that are due, which saves wake-ups.
 constexpr Duration kDeadlineSlack = 1ms;
-// The state of this many frames fits the first-level cache.
-constexpr size_t kFramesPerBatch = 8;
+// Their cache misses overlap.
+constexpr size_t kFramesPerBatch = 16;
 using Batch = absl::InlinedVector<uint32_t, kFramesPerBatch>;
-// The datagrams of a slice leave in one system call after it.
-constexpr size_t kMaxBatchesPerSlice = 8;
+// The datagrams of a slice leave in one system call, which evicts the code of their assembly. Both
+// take about half a millisecond, after which requests and commits get their turn.
+constexpr size_t kMaxBatchesPerSlice = 4;
 // Deadlines below any other, of the senders that are queued.
 constexpr MonotonicTime kImmediate = MonotonicTime::min();
 constexpr MonotonicTime kDue = kImmediate + 1ns;

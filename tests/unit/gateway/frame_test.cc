@@ -116,6 +116,32 @@ TEST_F(FrameSchedulerTest, ABatchAssemblesEachFrameInItsOwnBufferBeforeItSendsAn
   EXPECT_EQ(log, "aaa123");
 }
 
+TEST_F(FrameSchedulerTest, PostedTasksRunAfterEachSliceOf64DueFrames) {
+  // Like a UDP socket, it posts a flush with its first frame.
+  struct Socket {
+    EventLoop& loop;
+    int queued_count = 0;
+    std::vector<int> flushed_counts;
+  };
+  struct QueueingSender : FrameSender {
+    QueueingSender(FrameScheduler& scheduler, Socket& output)
+        : FrameSender(scheduler), socket(output) {}
+    void send_frame(MonotonicTime /*now*/) override {
+      if (socket.queued_count++ > 0) return;
+      socket.loop.post(
+          [this] { socket.flushed_counts.push_back(std::exchange(socket.queued_count, 0)); });
+    }
+
+    Socket& socket;
+  };
+  Socket socket{machine.get_loop()};
+  std::deque<QueueingSender> senders;
+  for (int count = 0; count < 150; ++count)
+    scheduler.schedule_frame(senders.emplace_back(scheduler, socket), Urgency::kDelivery);
+  simulation.run_for(100ms);
+  EXPECT_EQ(socket.flushed_counts, (std::vector{64, 64, 22}));
+}
+
 TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
   scheduler.schedule_delivery(sender.get_sender_index(), {0ms});
   simulation.run_for(5ms);
