@@ -46,6 +46,7 @@
 | [event-stream](decisions/event-stream.md) | The event stream, and operators' writes |
 | [feed-credit](decisions/feed-credit.md) | Feeds with credit |
 | [frame-transport](decisions/frame-transport.md) | Stored keys, batches in two phases, and the limit of a gateway loop |
+| [send-slices](decisions/send-slices.md) | Longer slices of sends, and what else a gateway loop could save |
 | [gateway-cost](decisions/gateway-cost.md) | What a gateway's CPU is spent on |
 | [gateway-ticks](decisions/gateway-ticks.md) | Gateway loops that wake at fixed ticks |
 | [flight-plans](decisions/flight-plans.md) | Flight plans |
