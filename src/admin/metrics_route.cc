@@ -164,9 +164,10 @@ void add_replication_metrics(MetricSet& metrics, const ReplicationCounters& coun
 
 void add_latency_metrics(MetricSet& metrics, const LatencyMonitor& monitor) {
   for (const auto& [resource, name] : {std::pair(SlowResource::kDisk, "disk"),
+                                       {SlowResource::kDiskReads, "disk_reads"},
                                        {SlowResource::kNetwork, "network"},
                                        {SlowResource::kCpu, "cpu"}}) {
-    metrics.add_gauge("node_delay_seconds", "Mean log sync, round trip and wait for a loop",
+    metrics.add_gauge("node_delay_seconds", "Mean log sync, read, round trip and loop wait",
                       std::chrono::duration<double>(monitor.get_delays()[resource]).count(),
                       {{"resource", name}});
     metrics.add_gauge("node_slow", "1 if the node sheds load because its peers are much quicker",

@@ -12,7 +12,7 @@ struct FeedLoad {
   // The busy share of the node's busiest scene loop. It includes the time that a host withholds.
   double utilization = 0;
   uint8_t shed_level = 0;
-  // As Router::is_slow().
+  // As Router::has_slow_feeds().
   bool is_slow = false;
 };
 

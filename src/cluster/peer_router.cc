@@ -55,7 +55,7 @@ bool PeerRouter::is_slow(NodeId node) const {
   if (slow_resources_.empty()) return false;
   const auto data_node = data_nodes_by_gateway_.find(node);
   if (data_node != data_nodes_by_gateway_.end()) node = data_node->second;
-  return get_slow_resource(node) > SlowResource::kDisk;
+  return delays_players(get_slow_resource(node));
 }
 
 std::optional<NodeId> PeerRouter::find_leader(ShardId shard) const {

@@ -27,7 +27,15 @@ enum class StoreAccess : uint8_t {
 };
 
 // What makes a node much slower than its peers. Peers exchange the values.
-enum class SlowResource : uint8_t { kNone, kDisk, kNetwork, kCpu };
+enum class SlowResource : uint8_t {
+  kNone,
+  kDisk,       // its syncs: leaderships leave the node
+  kDiskReads,  // its syncs and its reads: feeds leave too
+  kNetwork,    // players leave too
+  kCpu,        // likewise
+};
+
+constexpr bool delays_players(SlowResource resource) { return resource >= SlowResource::kNetwork; }
 
 // The Router that learns from announcements on Service::kRouting. Construct it before any link is
 // up. Listeners run from a posted task, never within announce_replica(). Each loop of a node has
@@ -71,9 +79,11 @@ class PeerRouter final : public Router, private PeerHandler {
   bool is_lagging(ShardId shard, NodeId node) const override;
   bool reaches_most_data_nodes() const override;
   bool is_on_local_machine(NodeId node) const override { return machine_nodes_.contains(node); }
-  // A slow disk delays neither commits nor their application, so it costs only the leaderships.
   // A gateway-only node has the verdict of its machine's data node, if there is exactly one.
   bool is_slow(NodeId node) const override;
+  bool has_slow_feeds(NodeId node) const override {
+    return get_slow_resource(node) >= SlowResource::kDiskReads;
+  }
   std::string_view get_client_address(NodeId node) const override;
   void add_listener(Callback<void(ShardId)> on_change) override;
   void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override;

@@ -28,6 +28,9 @@ class Router {
   // Whether `node` says that its network or CPU is much slower than those of its peers. Players
   // should then leave it. Listeners are told for each shard that it serves.
   virtual bool is_slow(NodeId node) const = 0;
+  // Whether `node` is slow, or says that its disk's reads are. Even the gateways of its own machine
+  // should then read other replicas.
+  virtual bool has_slow_feeds(NodeId node) const { return is_slow(node); }
   // The share of its feeds that `node` asks to move, in units of 1 / kMaxShedLevel. Listeners are
   // told likewise.
   virtual uint8_t get_shed_level(NodeId /*node*/) const { return 0; }

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "common/time.h"
+
 namespace subspace {
 
 // What checkpoints have added to the store.
@@ -24,6 +26,8 @@ struct ReadCounters {
     job_count += other.job_count;
     vessel_count += other.vessel_count;
     lookup_count += other.lookup_count;
+    local_job_count += other.local_job_count;
+    local_job_time += other.local_job_time;
     return *this;
   }
 
@@ -31,6 +35,9 @@ struct ReadCounters {
   uint64_t vessel_count = 0;
   // Seeks and point lookups.
   uint64_t lookup_count = 0;
+  // The jobs that never await the object store, and their time from submission to result.
+  uint64_t local_job_count = 0;
+  Duration local_job_time{};
 };
 
 struct HistoryDiskBytes {

@@ -21,6 +21,9 @@ struct Limit {
 constexpr Limit kLimits[] = {{SlowResource::kCpu, 10ms, "CPU: the wait for an event loop"},
                              {SlowResource::kNetwork, 15ms, "network: a round trip"},
                              {SlowResource::kDisk, 10ms, "disk: a log sync"}};
+// Reads end when the feeds leave, and also wait for busy query workers. So they only extend the
+// verdict of a disk whose syncs are slow, and it lasts as long as those are.
+constexpr Limit kReadLimits[] = {{SlowResource::kDiskReads, 3ms, "disk: a read"}};
 constexpr int kOutlierFactor = 3;
 constexpr Duration kMaxBusyDelay = 10ms;
 // A single stall, however long, is one sample.
@@ -41,12 +44,17 @@ struct Outlier {
   Duration peer_delay;
 };
 
+bool is_disk(SlowResource resource) {
+  return resource == SlowResource::kDisk || resource == SlowResource::kDiskReads;
+}
+
 // The upper median of the peers counts, so nothing moves if half of them are as slow.
 std::optional<Outlier> find_outlier(const NodeDelays& local, Duration busy_delay,
-                                    std::span<const NodeDelays> peers, double sensitivity) {
+                                    std::span<const NodeDelays> peers, double sensitivity,
+                                    std::span<const Limit> limits = kLimits) {
   // An overloaded loop lengthens all three delays, and moving load would add to its work.
   if (peers.empty() || busy_delay > kMaxBusyDelay) return std::nullopt;
-  for (const Limit& limit : kLimits) {
+  for (const Limit& limit : limits) {
     std::vector<Duration> delays;
     for (const NodeDelays& peer : peers) delays.push_back(peer[limit.resource]);
     std::ranges::sort(delays);
@@ -75,34 +83,41 @@ void OutlierDetector::add_sample(const NodeDelays& local, Duration busy_delay,
                                  std::span<const NodeDelays> peers, bool is_peer_slow) {
   const bool was_under_test = std::exchange(needs_load_test_, false);
   // A single peer could not carry the players of two more nodes, but may keep their leaderships.
-  if (peers.size() < 2 && slow_resource_ != SlowResource::kDisk) peers = {};
+  if (peers.size() < 2 && !is_disk(slow_resource_)) peers = {};
   const std::optional<Outlier> outlier = find_outlier(local, busy_delay, peers, /*sensitivity=*/1);
   const bool is_slow = slow_resource_ != SlowResource::kNone;
   const std::optional<Outlier> severe = find_outlier(local, busy_delay, peers, /*sensitivity=*/0.5);
-  const auto delays_players = [](const std::optional<Outlier>& found) {
-    return found && found->limit.resource != SlowResource::kDisk;
+  const auto moves_players = [](const std::optional<Outlier>& found) {
+    return found && delays_players(found->limit.resource);
   };
   all_samples_.add_sample(outlier.has_value(), severe.has_value());
-  player_samples_.add_sample(delays_players(outlier), delays_players(severe));
-  if (outlier && (delays_players(outlier) ? player_samples_ : all_samples_).is_conclusive()) {
+  player_samples_.add_sample(moves_players(outlier), moves_players(severe));
+  const std::optional<Outlier> slow_reads =
+      find_outlier(local, busy_delay, peers, /*sensitivity=*/1, kReadLimits);
+  read_samples_.add_sample(
+      slow_reads.has_value(),
+      find_outlier(local, busy_delay, peers, /*sensitivity=*/0.5, kReadLimits).has_value());
+  if (outlier && (moves_players(outlier) ? player_samples_ : all_samples_).is_conclusive()) {
     verdict_count_ += is_slow ? 0 : 1;
     healthy_duration_ = {};
-    // A slow disk costs only the leaderships, so it does not replace another verdict.
-    if (is_slow && outlier->limit.resource == SlowResource::kDisk &&
-        slow_resource_ != SlowResource::kDisk) {
-      return;
-    }
-    slow_resource_ = outlier->limit.resource;
+    const bool has_slow_reads =
+        !moves_players(outlier) && slow_reads && read_samples_.is_conclusive();
+    const Outlier verdict = has_slow_reads ? *slow_reads : *outlier;
+    // A slow disk does not replace a verdict that moves more load.
+    if (is_disk(verdict.limit.resource) && verdict.limit.resource < slow_resource_) return;
+    slow_resource_ = verdict.limit.resource;
     const auto convert_to_ms = [](Duration delay) {
       return static_cast<double>(delay / 1us) / 1e3;
     };
     reason_ =
-        fmt::format("{} takes {:.1f} ms, against {:.1f} ms on its peers", outlier->limit.operation,
-                    convert_to_ms(local[slow_resource_]), convert_to_ms(outlier->peer_delay));
+        fmt::format("{} takes {:.1f} ms, against {:.1f} ms on its peers", verdict.limit.operation,
+                    convert_to_ms(local[slow_resource_]), convert_to_ms(verdict.peer_delay));
     return;
   }
   // A lossy link delays few probes once it is idle, so a single sample prolongs its verdict.
-  const bool is_prolonged = outlier && outlier->limit.resource == slow_resource_;
+  const bool is_prolonged =
+      outlier && (outlier->limit.resource == slow_resource_ ||
+                  (is_disk(outlier->limit.resource) && is_disk(slow_resource_)));
   healthy_duration_ = is_prolonged ? 0s : healthy_duration_ + kSampleInterval;
   if (!is_slow) {
     if (healthy_duration_ >= kRelapseWindow) verdict_count_ = 0;

@@ -19,8 +19,9 @@ struct NodeDelays {
     return values.at(static_cast<size_t>(resource) - 1);
   }
 
-  // A sync of the log, a round trip to the quickest peer, and the wait for a turn on a loop.
-  std::array<Duration, 3> values{};
+  // A sync of the log, a scene's read of the store, a round trip to the quickest peer, and the wait
+  // for a turn on a loop.
+  std::array<Duration, 4> values{};
 };
 
 // Decides whether the local node is much slower than its peers, whatever the cause. See
@@ -57,6 +58,7 @@ class OutlierDetector {
   SampleHistory all_samples_;
   // Without the disk, whose verdict moves no player.
   SampleHistory player_samples_;
+  SampleHistory read_samples_;
   // Since the last sample that confirmed a verdict.
   Duration healthy_duration_{};
   // The verdicts since the node was last healthy for long.

@@ -162,7 +162,7 @@ Status DataServices::open_replicas(NodeContext& node, std::shared_ptr<const Univ
                      is_bootstrap_member(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,
                           is_bootstrap_member(node, topology));
-  latency_monitor.emplace(node, *replicas, is_bootstrap_member(node, topology));
+  latency_monitor.emplace(node, *replicas, scenes, is_bootstrap_member(node, topology));
   feed_shedder.emplace(node);
   backup_source.emplace(node.loop, node.clock, node.store, *replicas, history.get_cold_tier());
   corruption_timer.emplace(node.loop, [this, &store = *node.tracking_store] {

@@ -41,7 +41,7 @@ void FeedShedder::on_timer() {
   const MonotonicTime now = node_.loop.get_time();
   PeerRouter& router = node_.router;
   const FeedLoad local{sample_utilization(), router.get_shed_level(node_.id),
-                       router.is_slow(node_.id)};
+                       router.has_slow_feeds(node_.id)};
   const auto byte = static_cast<char>(std::lround(local.utilization / kUtilizationUnit));
   std::vector<FeedLoad> partners;
   for (const NodeId partner : list_partners()) {
@@ -49,7 +49,7 @@ void FeedShedder::on_timer() {
     const auto report = reports_.find(partner);
     const bool is_current = report != reports_.end() && now < report->second.expiry_time;
     partners.push_back({is_current ? report->second.utilization : 1, router.get_shed_level(partner),
-                        router.is_slow(partner)});
+                        router.has_slow_feeds(partner)});
   }
 
   if (std::exchange(was_slow_, local.is_slow) == local.is_slow && now < next_change_time_) return;

@@ -47,9 +47,10 @@ Duration LatencyMonitor::DelayMeter::take_mean(MonotonicTime now) {
 }
 
 LatencyMonitor::LatencyMonitor(NodeContext& node, const ReplicaHost& replicas,
-                               bool is_bootstrap_member)
+                               const SceneServices& scenes, bool is_bootstrap_member)
     : node_(node),
       replicas_(replicas),
+      scenes_(scenes),
       loops_(1 + node.secondary_loops.size()),
       sample_time_(node.loop.get_time()),
       next_sample_time_(node.loop.get_time()),
@@ -157,6 +158,16 @@ Duration LatencyMonitor::take_sync_time() {
                   replicas_.get_log_sync_age());
 }
 
+// A sample in which no read has ended repeats the previous one, because reads may be rare or
+// blocked.
+Duration LatencyMonitor::take_read_time() {
+  const ReadCounters reads = scenes_.get_statistics().store_reads;
+  const ReadCounters previous = std::exchange(sampled_reads_, reads);
+  const auto job_count = static_cast<int64_t>(reads.local_job_count - previous.local_job_count);
+  return job_count == 0 ? delays_[SlowResource::kDiskReads]
+                        : (reads.local_job_time - previous.local_job_time) / job_count;
+}
+
 bool LatencyMonitor::has_warmed_up(MonotonicTime now) {
   const auto is_serving = [this](ShardId group) {
     return replicas_.get_group_status(group)->is_serving;
@@ -177,6 +188,7 @@ void LatencyMonitor::take_sample(MonotonicTime now) {
   }
   delays_[SlowResource::kCpu] = combine_loop_delays(std::move(loop_delays));
   delays_[SlowResource::kDisk] = take_sync_time();
+  delays_[SlowResource::kDiskReads] = take_read_time();
 
   std::vector<NodeDelays> peer_delays;
   std::vector<Duration> round_trips;

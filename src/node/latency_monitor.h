@@ -8,6 +8,7 @@
 #include "common/timer.h"
 #include "metadata/outlier_detector.h"
 #include "node/node_context.h"
+#include "node/scene_services.h"
 #include "replication/replica_host.h"
 
 namespace subspace {
@@ -16,7 +17,8 @@ namespace subspace {
 // announces the verdict of its OutlierDetector through the router.
 class LatencyMonitor final : private PeerHandler {
  public:
-  LatencyMonitor(NodeContext& node, const ReplicaHost& replicas, bool is_bootstrap_member);
+  LatencyMonitor(NodeContext& node, const ReplicaHost& replicas, const SceneServices& scenes,
+                 bool is_bootstrap_member);
   ~LatencyMonitor() override;
 
   const NodeDelays& get_delays() const { return delays_; }
@@ -61,10 +63,12 @@ class LatencyMonitor final : private PeerHandler {
   void choose_peers();
   void take_sample(MonotonicTime now);
   Duration take_sync_time();
+  Duration take_read_time();
   bool has_warmed_up(MonotonicTime now);
 
   NodeContext& node_;
   const ReplicaHost& replicas_;
+  const SceneServices& scenes_;
   OutlierDetector detector_;
   NodeDelays delays_;
   // The main loop, and then NodeContext::secondary_loops.
@@ -72,6 +76,7 @@ class LatencyMonitor final : private PeerHandler {
   std::map<NodeId, Peer> peers_;
   uint64_t last_sequence_ = 0;
   ReplicationCounters sampled_counters_;
+  ReadCounters sampled_reads_;
   MonotonicTime sample_time_;
   MonotonicTime next_sample_time_;
   // Empty until the replicas of a restarted node serve.

@@ -112,6 +112,57 @@ TEST_P(SlowNodeTest, NothingMovesIfAllNodesAreSlow) {
   }
 }
 
+// The viewers of the slow node replay flights from the store.
+class SlowReadsTest : public SlowNodeTest {
+ protected:
+  SlowReadsTest() {
+    for (Pilot& pilot : pilots_)
+      EXPECT_GRANTED(pilot.client.warp_to(pilot.client.get_time() + 40s));
+    run_updates(45s);
+  }
+
+  uint64_t count_served_feeds(NodeId node) {
+    return get_cluster().find_node(node)->find_data_services()->scenes.get_statistics().feed_count;
+  }
+
+  BlockingClient& viewer_ = create_viewer();
+
+ private:
+  BlockingClient& create_viewer() {
+    BlockingClient& viewer = connect_to_node({PlayerId(100)}, kSlowNode.value - 1);
+    EXPECT_GRANTED(viewer.set_focus(make_surface_focus()));
+    return viewer;
+  }
+};
+
+TEST_P(SlowReadsTest, FeedsLeaveAndReturnWhilePlayersStay) {
+  ASSERT_GT(count_served_feeds(kSlowNode), 0);
+  set_slow(kSlowNode, true);
+  run_updates(9s);
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_EQ(get_router().get_slow_resource(kSlowNode), SlowResource::kDiskReads);
+    ASSERT_EQ(count_served_feeds(kSlowNode), 0);
+    ASSERT_FALSE(get_router().is_slow(kSlowNode));
+    ASSERT_TRUE(viewer_.get_view().is_complete());
+    run_updates(1s);
+  }
+  set_slow(kSlowNode, false);
+  run_updates(25s);
+  EXPECT_EQ(get_router().get_slow_resource(kSlowNode), SlowResource::kNone);
+  EXPECT_GT(count_served_feeds(kSlowNode), 0);
+}
+
+TEST_P(SlowReadsTest, NoFeedMovesIfAllDisksAreSlow) {
+  for (const uint32_t id : {1, 2, 3}) set_slow(NodeId(id), true);
+  for (int count = 0; count < 20; ++count) {
+    run_updates(1s);
+    for (const uint32_t id : {1, 2, 3}) ASSERT_EQ(get_router().get_shed_level(NodeId(id)), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(DataNodes, SlowReadsTest,
+                         testing::Values(SlowNodeCase{SlowResource::kDisk, 0}));
+
 using CpuQuotaTest = SlowNodeTest;
 
 TEST_P(CpuQuotaTest, LoadStaysAwayFromAQuotaThatOnlyLoadReveals) {

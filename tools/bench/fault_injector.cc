@@ -205,7 +205,7 @@ Status FaultInjector::slow_down_machine(const Fault& fault, NodeId target, bool 
   for (const NodeId node : cluster_.list_machine_nodes(target)) {
     if (fault.kind == FaultKind::kSlowDisk) {
       SUBSPACE_RETURN_IF_ERROR(
-          cluster_.add_sync_delay(node, (is_slow ? 1 : -1) * fault.conditions.delay_ms));
+          cluster_.add_disk_delay(node, (is_slow ? 1 : -1) * fault.conditions.delay_ms));
       continue;
     }
     const LinkConditions conditions = is_slow ? fault.conditions : LinkConditions();

@@ -42,9 +42,8 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
   }
   SUBSPACE_ASSIGN_OR_RETURN(cluster->nodes_, LocalCluster::open(std::move(local)));
   if (scenario.has_fault(FaultKind::kSlowDisk) || scenario.sync_delay_ms > 0) {
-    SUBSPACE_ASSIGN_OR_RETURN(
-        cluster->slow_disks_,
-        SlowDisks::install(absolute(directory) / "sync-delays", scenario.sync_delay_ms));
+    SUBSPACE_ASSIGN_OR_RETURN(cluster->slow_disks_,
+                              SlowDisks::install(absolute(directory), scenario.sync_delay_ms));
   }
   if (scenario.needs_peer_proxy()) {
     cluster->proxy_ = std::make_unique<PeerProxy>(options.bot_cpus);
@@ -167,7 +166,7 @@ void ManagedCluster::set_link_conditions(NodeId node, const LinkConditions& cond
   proxy_->set_conditions(std::move(directions));
 }
 
-Status ManagedCluster::add_sync_delay(NodeId node, double delay_ms) {
+Status ManagedCluster::add_disk_delay(NodeId node, double delay_ms) {
   return slow_disks_->add_delay(nodes_->get_directory().get_node(node).data_directory(), delay_ms);
 }
 

@@ -48,7 +48,7 @@ class ManagedCluster {
   void set_blocked_directions(std::set<Direction> directions);
   // Applies to what `node` sends to other machines, on top of the scenario's conditions.
   void set_link_conditions(NodeId node, const LinkConditions& conditions);
-  Status add_sync_delay(NodeId node, double delay_ms);
+  Status add_disk_delay(NodeId node, double delay_ms);
 
   Status add_machine();
   Status start_drain(const std::vector<NodeId>& nodes);

@@ -284,7 +284,10 @@ void HistoryReader::read_batch(BackgroundQueue queue, const std::vector<VersionQ
   const std::shared_ptr<BlockSet> blocks = cold_reader_.create_block_set();
   scope_.run_in_background(
       queue, [batch, blocks] { return batch->complete_reads(*blocks); },
-      [this, blocks, finish = std::move(finish)](const Status& status) mutable {
+      [this, blocks, finish = std::move(finish),
+       start_time = loop_.get_time()](const Status& status) mutable {
+        ++reads_.local_job_count;
+        reads_.local_job_time += loop_.get_time() - start_time;
         if (blocks->has_missing_blocks())
           cold_reader_.fetch_missing_blocks(blocks, [](const Status& /*status*/) {});
         finish(status);

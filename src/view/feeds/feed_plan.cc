@@ -56,7 +56,7 @@ int get_feed_penalty(const Router& router, const FeedPreferences& preferences, S
 bool is_shed_by(const Router& router, const FeedPreferences& preferences, NodeId node) {
   return preferences.seed % kMaxShedLevel < router.get_shed_level(node) &&
          !router.is_slow(preferences.local_node) &&
-         (router.is_slow(node) || !router.is_on_local_machine(node));
+         (router.has_slow_feeds(node) || !router.is_on_local_machine(node));
 }
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,

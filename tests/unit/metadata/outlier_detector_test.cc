@@ -10,12 +10,13 @@ namespace {
 using enum SlowResource;
 
 NodeDelays make_delays(SlowResource resource, Duration delay) {
-  NodeDelays delays{{1ms, 1ms, 1ms}};
+  NodeDelays delays{{1ms, 1ms, 1ms, 1ms}};
   delays[resource] = delay;
   return delays;
 }
 
 const NodeDelays kHealthy = make_delays(kDisk, 1ms);
+const NodeDelays kSlowSyncsAndReads{{40ms, 20ms, 1ms, 1ms}};
 const NodeDelays kSlowCpu = make_delays(kCpu, 40ms);
 
 class OutlierDetectorTest : public testing::Test {
@@ -40,18 +41,18 @@ TEST_F(OutlierDetectorTest, NamesTheResourceAfterTwoSeconds) {
 }
 
 TEST_F(OutlierDetectorTest, LoopDelayExplainsTheOtherDelays) {
-  EXPECT_EQ(add_samples({{50ms, 50ms, 40ms}}, 2s), kCpu);
+  EXPECT_EQ(add_samples({{50ms, 50ms, 50ms, 40ms}}, 2s), kCpu);
 }
 
 TEST_F(OutlierDetectorTest, BusyLoopHidesOnlyTheDelaysThatItExplains) {
   busy_delay = 8ms;
-  EXPECT_EQ(add_samples({{20ms, 20ms, 12ms}}, 1min), kNone);
-  EXPECT_EQ(add_samples({{20ms, 120ms, 12ms}}, 2s), kNetwork);
+  EXPECT_EQ(add_samples({{20ms, 20ms, 20ms, 12ms}}, 1min), kNone);
+  EXPECT_EQ(add_samples({{20ms, 20ms, 120ms, 12ms}}, 2s), kNetwork);
 }
 
 TEST_F(OutlierDetectorTest, OverloadedNodeIsNotSlow) {
   busy_delay = 20ms;
-  EXPECT_EQ(add_samples({{40ms, 140ms, 20ms}}, 1min), kNone);
+  EXPECT_EQ(add_samples({{40ms, 40ms, 140ms, 20ms}}, 1min), kNone);
 }
 
 TEST_F(OutlierDetectorTest, IntermittentDelayProlongsAVerdict) {
@@ -81,6 +82,25 @@ TEST_F(OutlierDetectorTest, SlowDiskLendsNoEvidenceToAnotherResource) {
   ASSERT_EQ(add_samples(make_delays(kDisk, 40ms), 20s), kDisk);
   EXPECT_EQ(add_samples(make_delays(kNetwork, 100ms), 1500ms), kDisk);
   EXPECT_EQ(add_samples(make_delays(kNetwork, 100ms), 500ms), kNetwork);
+}
+
+TEST_F(OutlierDetectorTest, SlowReadsCountOnlyBesideSlowSyncs) {
+  EXPECT_EQ(add_samples(make_delays(kDiskReads, 50ms), 1min), kNone);
+  EXPECT_EQ(add_samples(kSlowSyncsAndReads, 2s), kDiskReads);
+  EXPECT_EQ(detector.get_reason(), "disk: a read takes 20.0 ms, against 1.0 ms on its peers");
+}
+
+TEST_F(OutlierDetectorTest, OccasionalSlowReadsDoNotExtendADiskVerdict) {
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(add_samples(make_delays(kDisk, 40ms), 2s), kDisk);
+    ASSERT_EQ(add_samples(kSlowSyncsAndReads, 1s), kDisk);
+  }
+}
+
+TEST_F(OutlierDetectorTest, ReadVerdictLastsAsLongAsTheSyncsAreSlow) {
+  ASSERT_EQ(add_samples(kSlowSyncsAndReads, 2s), kDiskReads);
+  EXPECT_EQ(add_samples(make_delays(kDisk, 40ms), 1min), kDiskReads);
+  EXPECT_EQ(add_samples(make_delays(kDiskReads, 20ms), 10s), kNone);
 }
 
 TEST_F(OutlierDetectorTest, NeedsTwoQuickerPeers) {
