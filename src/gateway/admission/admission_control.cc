@@ -17,6 +17,9 @@ constexpr Duration kMinRetryDelay = 1s;
 constexpr double kMaxRetriesPerSecond = 250;
 constexpr double kMinRetriesPerSecond = 25;
 constexpr Duration kMaxRetryDelay = 40s;
+// Clients choose a random node, so the queue of one with few loops would collect them all. A player
+// who retries this often costs a third as much as one who is online.
+constexpr Duration kMaxReconnectionDelay = 15s;
 
 }  // namespace
 
@@ -47,24 +50,23 @@ void AdmissionControl::on_player_left() { token_count_ += 1; }
 Duration AdmissionControl::reserve_retry_delay() {
   return reserve_delay_at_rate(
       last_login_retry_time_,
-      std::max(kMaxRetriesPerSecond * (1 - get_pressure_()), kMinRetriesPerSecond));
+      std::max(kMaxRetriesPerSecond * (1 - get_pressure_()), kMinRetriesPerSecond), kMaxRetryDelay);
 }
 
 // A reconnection will be admitted whatever the pressure, so that must not postpone it.
 Duration AdmissionControl::reserve_outage_retry_delay(bool is_reconnection) {
   const Duration delay = reserve_delay_at_rate(
       is_reconnection ? last_reconnection_retry_time_ : last_login_retry_time_,
-      kMaxRetriesPerSecond);
+      kMaxRetriesPerSecond, is_reconnection ? kMaxReconnectionDelay : kMaxRetryDelay);
   return delay > kMinRetryDelay * 5 / 4 ? delay : 0s;
 }
 
 Duration AdmissionControl::reserve_delay_at_rate(MonotonicTime& last_retry_time,
-                                                 double retries_per_second) {
+                                                 double retries_per_second, Duration max_delay) {
   const MonotonicTime now = loop_.get_time();
   const Duration interval = Duration(1s) / std::lround(retries_per_second);
-  if (last_retry_time + interval > now + kMaxRetryDelay) {
-    return kMaxRetryDelay - Duration(loop_.generate_random() % (kMaxRetryDelay.count() / 2));
-  }
+  if (last_retry_time + interval > now + max_delay)
+    return max_delay - Duration(loop_.generate_random() % (max_delay.count() / 2));
   last_retry_time = std::max(last_retry_time + interval, now + kMinRetryDelay);
   return last_retry_time - now;
 }

@@ -29,7 +29,8 @@ class AdmissionControl {
   Duration reserve_outage_retry_delay(bool is_reconnection);
 
  private:
-  Duration reserve_delay_at_rate(MonotonicTime& last_retry_time, double retries_per_second);
+  Duration reserve_delay_at_rate(MonotonicTime& last_retry_time, double retries_per_second,
+                                 Duration max_delay);
 
   EventLoop& loop_;
   Callback<double()> get_pressure_;

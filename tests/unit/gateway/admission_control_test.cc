@@ -1,5 +1,6 @@
 #include "gateway/admission/admission_control.h"
 
+#include <map>
 #include <set>
 
 #include <gtest/gtest.h>
@@ -69,6 +70,14 @@ TEST_F(AdmissionControlTest, PacesTheRetriesOfAnOutageOnlyIfThereAreMany) {
   }
   for (int count = 0; count < 2500; ++count) admission_.reserve_outage_retry_delay(true);
   EXPECT_EQ(admission_.reserve_outage_retry_delay(true), 11s);
+}
+
+TEST_F(AdmissionControlTest, ReconnectionDelayIsBoundedAndSpreadHoweverManyWait) {
+  std::map<int64_t, int> counts_by_second;
+  for (int count = 0; count < 10'000; ++count)
+    ++counts_by_second[admission_.reserve_outage_retry_delay(true) / 1s];
+  EXPECT_LE(counts_by_second.rbegin()->first, 15);
+  for (const auto& [second, count] : counts_by_second) EXPECT_LT(count, 1300) << second;
 }
 
 TEST_F(AdmissionControlTest, RefusedNewLoginsDoNotPostponeAReconnection) {
