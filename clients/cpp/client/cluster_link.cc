@@ -128,7 +128,7 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
   if (options_.follows_redirects && candidate_ == nullptr) {
     // Requests keep using the active connection until the new one is welcomed.
     SUBSPACE_COUNT_PATH("client_followed_redirect_hint");
-    start_login(frame.redirect_address(), /*declines_redirect=*/true);
+    start_login(frame.redirect_address(), /*declines_redirect=*/true, /*may_race=*/true);
   }
 }
 
@@ -228,9 +228,11 @@ void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
                         (loop_.get_time() - connection->get_receive_time()) / 1ms));
 }
 
+// A move's address matters only while the active connection serves.
 bool ClusterLink::can_add_attempt(const NodeConnection& connection) const {
   const size_t count = connection.count_racing_attempts();
-  return count > 0 && count < std::min(kMaxRacingAttemptCount, policy_.count_addresses());
+  return active_ == nullptr && count > 0 &&
+         count < std::min(kMaxRacingAttemptCount, policy_.count_addresses());
 }
 
 // The silent node may only have a queue of handshakes, so the earlier attempts stay open.

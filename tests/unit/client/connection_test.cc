@@ -261,6 +261,19 @@ TEST_F(ClientConnectionTest, MoveAwaitsABusyNodeOnlyWhileTheOldConnectionServes)
   EXPECT_LT(measure_write_gap(), 1700ms);
 }
 
+TEST_F(ClientConnectionTest, MoveKeepsItsHandshakeWhenTheOldConnectionFails) {
+  connect_client();
+  simulation_.get_network().isolate_host("node3");
+  simulation_.get_network().set_frame_faults("node2", {.extra_latency = {1200ms, 1200ms}});
+  sessions_[0].send_redirect("node2:1");
+  simulation_.run_for(1s);
+  nodes_[0].kill_process();
+  simulation_.run_for(190ms);
+  simulation_.get_network().set_frame_faults("node2", {});
+  simulation_.run_for(100ms);
+  EXPECT_EQ(client_->get_address(), "node2:1");
+}
+
 TEST_F(ClientConnectionTest, HintToAPausedNodeChangesNothing) {
   connect_client();
   nodes_[1].pause_process();
