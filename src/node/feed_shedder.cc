@@ -44,14 +44,18 @@ void FeedShedder::on_timer() {
                        router.has_slow_feeds(node_.id)};
   const auto byte = static_cast<char>(std::lround(local.utilization / kUtilizationUnit));
   std::vector<FeedLoad> partners;
+  bool lacks_report = false;
   for (const NodeId partner : list_partners()) {
     node_.mesh.send_bytes(partner, Service::kFeedLoad, {&byte, 1});
     const auto report = reports_.find(partner);
     const bool is_current = report != reports_.end() && now < report->second.expiry_time;
+    lacks_report |= !is_current;
     partners.push_back({is_current ? report->second.utilization : 1, router.get_shed_level(partner),
                         router.has_slow_feeds(partner)});
   }
 
+  // A lossy link loses reports and resets, which says nothing about the partners' load.
+  if (local.is_slow && (lacks_report || partners.empty())) return;
   if (std::exchange(was_slow_, local.is_slow) == local.is_slow && now < next_change_time_) return;
   const uint8_t level = choose_shed_level(local, partners);
   if (level == local.shed_level) return;
