@@ -357,10 +357,11 @@ bool Gateway::visit_for_redirect(Client& client) {
     client.connection->disconnect(make_drain_error());
     return true;
   }
-  if (now + (is_shedding_players() ? kRedirectInterval - kDrainRedirectInterval : 0s) <
-      client.next_redirect_time) {
-    return true;
-  }
+  // The last players of a slow node are those who had just arrived, or whose move has failed.
+  const Duration interval = is_draining_ ? kDrainRedirectInterval
+                            : is_slow_   ? kExitTimeout
+                                         : kRedirectInterval;
+  if (now + kRedirectInterval - interval < client.next_redirect_time) return true;
   const std::optional<std::string_view> address = is_shedding_players()
                                                       ? redirects_.choose_exit_address(player)
                                                       : redirects_.choose_move_address(player);

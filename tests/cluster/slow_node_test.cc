@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "cluster/feed_shedding.h"
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -111,6 +112,39 @@ TEST_P(SlowNodeTest, NothingMovesIfAllNodesAreSlow) {
     }
   }
 }
+
+using SlowLinkTest = SlowNodeTest;
+
+TEST_P(SlowLinkTest, FeedsStayAwayWhileItsLinksAreReset) {
+  set_slow(kSlowNode, true);
+  run_updates(8s);
+  const PeerRouter& router = get_cluster().find_node(kSlowNode)->get_context().router;
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(router.get_shed_level(kSlowNode), kMaxShedLevel);
+    if (count % 20 == 0) {
+      simulation_.get_network().reset_connections(
+          get_cluster().get_machine(kSlowNode).get_host_name());
+    }
+    run_updates(110ms);
+  }
+}
+
+TEST_P(SlowLinkTest, RemainingPlayerIsRedirectedEverySecond) {
+  set_slow(kSlowNode, true);
+  run_updates(8s);
+  // As after a failover, the client declines the redirect of its login.
+  connect_to_node({PlayerId(100)}, kSlowNode.value - 1);
+  const GatewayStatistics& statistics =
+      get_cluster().find_node(kSlowNode)->find_gateway_services()->gateway.get_statistics();
+  for (int count = 0; count < 5; ++count) {
+    const uint64_t redirect_count = statistics.redirect_count;
+    run_for(1300ms);
+    ASSERT_GT(statistics.redirect_count, redirect_count);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(DataNodes, SlowLinkTest,
+                         testing::Values(SlowNodeCase{SlowResource::kNetwork, 0}));
 
 // The viewers of the slow node replay flights from the store.
 class SlowReadsTest : public SlowNodeTest {
