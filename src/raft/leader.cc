@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxPendingReads = 256;
 // Each tick allows this fraction of a follower's backlog, so a long one takes little longer.
 constexpr size_t kBacklogDivisor = 64;
+// But no more than this fraction of the window, because a node's groups send theirs in one task.
+constexpr size_t kWindowDivisor = 8;
 
 }  // namespace
 
@@ -58,9 +60,10 @@ void RaftLeader::renew_catch_up_budgets() {
   const size_t new_bytes =
       count_committed_bytes(std::exchange(commit_index_at_tick_, commit_index));
   for (Peer& peer : peers_) {
+    const size_t backlog_bytes = std::min(count_committed_bytes(peer.sent_index) / kBacklogDivisor,
+                                          options_.max_inflight_bytes / kWindowDivisor);
     peer.catch_up_bytes =
-        2 * new_bytes + std::max(options_.min_catch_up_bytes_per_tick,
-                                 count_committed_bytes(peer.sent_index) / kBacklogDivisor);
+        2 * new_bytes + std::max(options_.min_catch_up_bytes_per_tick, backlog_bytes);
   }
 }
 

@@ -141,6 +141,22 @@ TEST_F(RaftTest, InflightAndUncommittedEntriesAreBounded) {
   EXPECT_EQ(group.get_commit_index(), group[1].get_log().get_last_index());
 }
 
+TEST_F(RaftTest, LongBacklogLeavesInAnEighthOfTheWindowPerTick) {
+  constexpr size_t kEntryBytes = 16 << 10;
+  group.isolate({3});
+  for (int step = 0; step < 2000; ++step) {
+    ASSERT_TRUE(group.propose(1, std::string(kEntryBytes, 'x')));
+    group.settle();
+  }
+  group.run_ticks(1);
+  group.is_blocked = nullptr;
+  group.run_ticks(10);
+  const LogIndex start_index = group[3].get_log().get_last_index();
+  group.run_ticks(10);
+  const uint64_t entry_count = group[3].get_log().get_last_index().value - start_index.value;
+  EXPECT_NEAR(entry_count, 10 * RaftOptions().max_inflight_bytes / 8 / kEntryBytes, 10);
+}
+
 TEST_F(RaftTest, BacklogIsPacedUnlessAQuorumNeedsTheFollower) {
   group.isolate({3});
   for (int step = 0; step < 1000; ++step) {
