@@ -154,7 +154,8 @@ TEST_F(RaftTest, LongBacklogLeavesInAnEighthOfTheWindowPerTick) {
   const LogIndex start_index = group[3].get_log().get_last_index();
   group.run_ticks(10);
   const uint64_t entry_count = group[3].get_log().get_last_index().value - start_index.value;
-  EXPECT_NEAR(entry_count, 10 * RaftOptions().max_inflight_bytes / 8 / kEntryBytes, 10);
+  const size_t expected_count = 10 * RaftOptions().max_inflight_bytes / 8 / kEntryBytes;
+  EXPECT_NEAR(entry_count, expected_count, 10);
 }
 
 TEST_F(RaftTest, BacklogIsPacedUnlessAQuorumNeedsTheFollower) {
