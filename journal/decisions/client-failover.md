@@ -99,3 +99,10 @@ Writes waited 4.8 s and views 7.4 s at full size, and new logins took over 2 s.
 | TLS resumption | Not built. It needs ticket keys that all nodes share. |
 
 Together, [two runs](../measurements/faults-at-full-size.md#checked-runs) had write gaps of 1.98 and 2.09 s and view gaps of 4.8 and 4.1 s. The `login` p99 during the silence was 1.0 and 1.4 s, which only racing affects.
+
+## Can a move strand a client?
+
+Players who returned to a formerly slow link had gaps of 9 s on real machines. By reading, every state of a move has a deadline: a silent target is left, and one that only sends keepalives ends the login at its own timeout.
+A late frame makes the timeout 3 s, and a client that lags by 1.2 s, as those bots did, adds up to four such periods. That comes to 7.8 s, which fits but is not proven.
+
+The reading found another defect. When the old connection failed, the shorter timeout applied at once, and the move gave up its position in the target's queue. It now keeps that handshake and races another node.

@@ -53,3 +53,7 @@ The host's load average passed 100 at the end of the second run, so its 1,311 ms
 At full size those first 2 s were [20,000 handshakes a second](../measurements/faults-at-full-size.md#a-traced-run). A gateway that sees other shards commit now paces the stopped players
 at once, from their disconnection on. The price: if a partition has put that shard's quorum on the other side, its players find that side only at the same pace.
 Keeping them connected would also spare their return, which took [up to 38 s](../measurements/faults-at-full-size.md#checked-runs); it was not built.
+
+Those 38 s fit a queue that collects the players: clients retry at a random node, and one with a single loop hands out times half as fast. A reconnection's delay is now at most 15 s, and
+[all were back after 16 s](../measurements/faults-at-full-size.md#checked-runs-with-unbound-loops). **The quicker return has a price:** the others' `update_delivery` p99 during it was 336 ms instead of 152.
+Holding the logins was rejected on paper, because four keepalives a second cost as much as the handshakes.

@@ -95,4 +95,26 @@ A node with one CPU runs no test.
 On shared hosts, 13 of 36 data nodes got a verdict within four minutes, for syncs of 10 to 20 ms and round trips of 15 to 20 ms. A delay below twice its bound now needs 15 samples of 20.
 The disk's samples no longer count toward a verdict that moves players. The effect on those hosts was not measured by itself.
 
-**Open:** a disk that is capped at 100 operations a second also reads slowly. On real machines its feeds stayed, and `landing` p99 was 500 ms.
+## Slow reads
+
+A disk that is capped at 100 operations a second also reads slowly. On real machines its feeds stayed, and `landing` p99 was 500 ms.
+
+| option | outcome |
+|---|---|
+| Every disk verdict moves the feeds | Not built. It would reopen a machine's scenes although its reads are cached. |
+| The read time alone | Not built. It ends with the feeds, and a crowd raises it through the query workers, so it would flap. |
+| A probe that bypasses the page cache | Not built. It too ignores whether scenes read the disk. |
+| **The mean read time extends a verdict for slow syncs** | Chosen. The syncs end it. `SlowReadsTest` moves all feeds within 9 s. |
+
+**It is not enough.** [At full size](../measurements/faults-at-full-size.md#checked-runs-with-unbound-loops), with a tenth of the reads 100 ms late, few batches were delayed, and the feeds stayed for at least 19 s. The mean of half a second
+is the wrong statistic for a p99; the share of slow batches over several seconds should replace it. It was not run on real machines.
+
+## A lossy link returns feeds
+
+With 6,000 players and 10% loss, the slow node's shed level fell from 8 to 4 during its verdict. A link reset erases a partner's report, and a missing report counted as a saturated partner.
+A slow node now keeps its level without reports. In the same run its last 200 players took 3 s to leave, because they had just arrived; it now redirects each player every second. Neither change was measured by itself.
+
+## The catch-up after a restart
+
+A tick could send 1/64 of a follower's backlog, which after 45 s is most of the window. It is now at most an eighth of the window. `update_ack` p99 after a zone's restart was 35 ms instead of 41, in runs that also differ in their loops' binding.
+The price: a group catches up at 3 MB/s plus its write rate at most, unless a quorum needs the follower.

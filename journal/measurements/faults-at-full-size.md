@@ -88,3 +88,47 @@ for `update_ack`, 88 for `update_delivery`, 86 for `replay` and 92 for `chat`. T
 The stopped players returned at their retry times, so **the longest write gap after the restart was 38 s**. The report still cannot time a login or landing that rightly stays incomplete.
 
 Simulator seeds 8800001 to 8800400 passed shortly before that commit, and 8900001 to 8900200 with it.
+
+## Checked runs with unbound loops
+
+88b15495 with the six changes from "Move feeds off a disk whose reads are slow" to "Bound a tick's catch-up at an eighth of the window". No profile guidance, 21 and 11 CPUs, one run each, with the load offered and **no violation**.
+A temporary patch logged the bots' dials, and all metrics were read once a second. The import and ramp of `three_zones` overlapped the check of `slow_machine`.
+The loops were unbound for the first time, other changes had landed, and no run lacks only one change. So **no change has a gain of its own at full size**.
+
+### `slow_machine`
+
+The host withheld up to 2.9 cores. In calm seconds up to 92% of the acknowledgements were late, and their p99 was 26 ms before any fault. `slow_disk` now delays a tenth of the reads too.
+
+| fault | most waits recover after | write gap, view gap | p99 from 10 s on, ms: `update_ack`, `update_delivery`, `landing` | lost connections |
+|---|---|---|---|---|
+| disk 30 ms late | 3 s | 1.1 s, 0.3 s | **57, 117**, 156 | 0 |
+| disk 100 ms late | never | 1.3 s, 3.7 s | **96, 1,147, 1,999** | 0 |
+| link 100 ms slower | 6 s | 0.8 s, 1.0 s | **42, 106**, 135 | 0 |
+| 5% loss | **12 s** | 2.8 s, 7.8 s | **48, 369**, 238 | 135 |
+| a quarter of the CPU | **14 s** | 7.2 s, 13.7 s | **74, 7,995, 11,272** | 13,739 |
+
+Every return missed `update_ack` and `update_delivery` too, and lost no connection.
+
+| fault | what the trace shows |
+|---|---|
+| disk 100 ms late | The node read 16 to 80 batches a second, and their mean was 0.3 to 5 ms. That is below the read verdict's bound in most samples, although up to 13% of a second's landings were late. **Its feeds were still there 19 s into the fault.** Landings were worst from 23 to 26 s, and 88 MB/s passed between machines instead of 40. Those seconds were not printed, so the cause is unknown. |
+| 5% loss | The verdict came after 1.7 s. The machines had 25,000, 25,600 and 9,300 players, and the targets took 2,000 to 4,000 a second with gateway and scene loops at 100%. That overload degraded up to 1,800 views, which took until 23 s to recover; 1 to 8% of the deliveries were late until then. A feed returned at 17 s and merged at 21 s, and those two seconds had the most. |
+| a quarter of the CPU | The verdict came after 2.1 s, and changed between CPU and network four times. The machines had 4,800, 29,000 and 26,200 players. The targets were saturated from 3 to 13 s. The starved machine's gateways moved 187 shards for lag to those targets, before and beside the verdict. Up to 2,300 views were degraded, and 1 to 8% of the deliveries stayed late for most of the fault. |
+
+So the targets' cost per login sets the time, not the detection or the redirects. Degraded views are the likely cause of the late deliveries afterwards; the earlier run's 19 to 23 s may have been these, or a feed's return.
+
+### `three_zones`
+
+The host was quiet. `update_ack` p99 was 25 ms before the fault and 28 ms from 5 s into it, against a limit of 29. **The write gap was 1.55 s and the view gap 4.17 s**, with 20,383 lost connections.
+The longest gaps were pilots who timed out after 0.94 s and waited 0.7 s for their `Welcome`.
+
+After the restart, the worst window had **34.8 ms** for `update_ack` and **102 ms** for `command`. The catch-up took 13 s at 70 MB/s from each survivor. Meanwhile 3 to 15% of the survivors' acknowledgements took over 25 ms, against 1%,
+and their syncs took 3.5 to 5.7 ms instead of 3.2; all nodes share one disk here. The restarted machine's gateway-only nodes took 12,000 players before its replicas served any feed, so the survivors' scene loops rose from 40 to 60%.
+
+### `shard_outage`
+
+The host was quiet. From 5 s into the outage, the healthy players had a p99 of **13.6 ms** for `update_ack` and 88 ms for `update_delivery`, beside 2,400 refused logins a second. Their chat's p99 cannot be told from messages for the stopped cell in this output.
+The stopped players had all logged in **16 s after the restart**. In the first 15 s, `update_ack` p99 was 22 ms, but `update_delivery` was **336 ms**, against 152 with the slower return. The surviving replica of the stopped cell had 65 feeds
+and ran up to 20,000 queries a second for 6 s, since each returning shard opened a feed of its own.
+
+Simulator seeds 9310001 to 9310200 passed with the same changes.
