@@ -19,6 +19,8 @@ constexpr Duration kMaxSample = 30ms;
 // Every node stores each topology, and every gateway attaches to each new leader.
 constexpr Duration kChangeInterval = 10s;
 constexpr size_t kMaxChangesPerTopology = 4;
+// About 100 ms of rounds.
+constexpr uint64_t kMaxLagEntries = 25;
 // The estimate for a node that must not lead.
 constexpr Duration kUnfitRoundTrip = 1s;
 constexpr Duration kPenaltyTime = 1min;
@@ -99,8 +101,10 @@ std::optional<LeaderPlanner::Change> LeaderPlanner::find_change(
   for (const int shard : shards) {
     const internal::Placement& placement = topology.placements(shard);
     const internal::GroupHealth& group = status.groups(shard);
-    // A replica that catches up depends on the entries that its present leader retains.
+    // A replica that catches up depends on the entries that its present leader retains, and one
+    // that serves may still be far behind.
     if (is_moving(placement) || !placement.target_nodes().empty() ||
+        group.max_lag_entries() > kMaxLagEntries ||
         !std::ranges::is_permutation(group.serving_nodes(), placement.nodes()))
       return std::nullopt;
     const uint32_t preferred = placement.nodes(0);

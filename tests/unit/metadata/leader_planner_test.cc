@@ -50,6 +50,7 @@ struct LatencyModel {
       internal::GroupHealth& group = *status.add_groups();
       *group.mutable_placement() = placement;
       group.set_leader(placement.nodes(0));
+      group.set_max_lag_entries(lag_entry_count);
       group.mutable_load()->set_player_count(25'000);
       for (const uint32_t node : placement.nodes()) {
         if (node != lagging_node) group.add_serving_nodes(node);
@@ -91,6 +92,7 @@ struct LatencyModel {
   std::map<uint32_t, Duration> round_trips;
   double leader_factor = 1.3;
   uint32_t lagging_node = 0;
+  uint64_t lag_entry_count = 2;
   uint32_t slow_node = 0;
 };
 
@@ -141,6 +143,10 @@ TEST(LeaderPlanner, KeepsTheLeadersOfACellWithALaggingReplica) {
   model.run_for(2min);
   EXPECT_EQ(model.list_leaders(1), leaders);
   model.lagging_node = 0;
+  model.lag_entry_count = 4000;
+  model.run_for(1min);
+  EXPECT_EQ(model.list_leaders(1), leaders);
+  model.lag_entry_count = 2;
   model.run_for(kRoundInterval);
   EXPECT_THAT(model.list_leaders(1), ElementsAre(2));
 }
