@@ -38,3 +38,5 @@ A transfer whose last chunk has arrived now outlives its link. It ends if no kee
 
 One run at 2cb4574b, which has only the first fix, with two shards on three data machines and `steady`'s 4.2 GB of definitions. A follower was paused for 75 s, from the first seconds of the import, and 60,000 players logged in while it caught up.
 **It installed one snapshot of each shard**, 39 and 70 s after it resumed. One leader dropped a follower's spill once, and no recipient's entries were dropped. A sample of the players had no violation. There was no such run without the fix.
+
+In the last run of 612,500 players, with both fixes, one replica still installed two snapshots, 68 s apart, and had caught up before the measurement. Its shard's [leader had changed](../decisions/leader-selection.md) in between, which is the probable cause.

@@ -39,6 +39,11 @@ Both phases of this design had an episode in which 10 to 25% of the median gatew
 so the selection stays as the counterpart of that saving. The transfer came 11 s after the decision, because a preferred leader first had to keep up for 10 s. That delay protects a node that has just restarted, so it no longer applies
 when the controller chooses another follower. That change has only a test in virtual time of its own.
 
+**The [last run at that size](../measurements/real-machines.md#the-third-series) had a longer tail than run 16,** which had 24 leaders: the median gateway's p99 was 76 ms against 68. Hosts, layout and other code differed too, so that does not isolate this design.
+It moved 11 cells in 140 s, which the hosts' drift explains but which is hardly at rest. In a cell without a quick node, the leader's main loop was 80% busy with both shards, and feeds pass through that loop. Splitting such a cell's shards again is the next thing to try.
+
+That run also found a bug. A replica that serves may still be far behind: the leader changed 4 s after one had installed a snapshot, and it needed a second. The planner now also reads the leader's count of its lag. That fix has only a unit test.
+
 ## What a transfer costs
 
 We had guessed 50 ms. When 18 leaders changed at once, 40% of a second's deliveries were late. A profile of one transfer, with 25,000 players in the shard and 83 nodes, showed a new leader that was saturated for 200 ms:

@@ -190,3 +190,67 @@ but rejected for a bot lag of 213 ms. Waits are the p99 of `update_ack`, `update
 | 13 | One zone goes silent, and 3,600 players reconnect | Writes waited up to 1.96 s, and views 4.7 s. From 5 s on, every wait was met. |
 | 16 | 12,000 players sync to one station within 3 s | Their `landing` p99 was 1.6 s, and 12% of their view time was degraded. Bystanders had 135, 287 and 672. |
 | 16 | 15 s later, a shard's leader is cut off and loses power | On 49 gateways, writes waited 0.9 to 1.6 s, and views 1.0 to 3.3 s. **On the one with the lagging bots, 4.5 and 9.8 s.** In the 60 s from 5 s after it, bystanders had 135, 352 and 1,032, and 18% of the crowd's view time was degraded. |
+
+## The third series
+
+The same kind of machine and node layout. All took 312 core-hours, of which 6 went to a run that never started, because our script had left the previous nodes running.
+
+| run | question | result |
+|---|---|---|
+| 18 | 10: a paused replica | [One snapshot per shard](../bugs/replica-repeats-snapshots-after-import.md#on-real-machines). |
+| 19 | 10: growth | [From 3 data machines to 36](growth.md), with no violation, but with missed waits. |
+| 20 | 11: the choice of leaders | [One leader per cell](../decisions/leader-selection.md) saves 2.5% of the CPU, and showed no shorter tail. 600,000 players without profile guidance took 144 to 152 cores, and no part's bots lagged by over 53 ms. Every phase missed at least two waits. |
+| 21, 22 | 12: a change of leader | [200 ms](../decisions/leader-selection.md#what-a-transfer-costs) of a saturated main loop, of which we removed 22. |
+
+Runs 23 and 24 are `launch_day` at 2b6209b0 with profile guidance, side by side on separate machines, with 10,200 bots on each gateway machine. Before them, all machines ran six busy loops for 8 s. **We left out the four slowest of 70 gateway
+machines**, whose hosts withheld 0.8 to 1.6 cores, so that their bots would not lag. No data machine was left out. Waits are the median and the worst window's p99 of the first 60 s, in ms.
+
+| run | players | data + gateway machines | cores | per player | `update_ack` | `update_delivery` | `landing` | `chat` | result |
+|---|---|---|---|---|---|---|---|---|---|
+| 23 | 61,250 | 3 + 6 | 9.4 | 1 | 15, 55 | 76, 143 | 74, 152 | 51, 106 | **Four waits missed.** 20,548 players and 8.5 million writes checked, with no violation. |
+| 24 | 612,500 | 36 + 60 | 150.3 | **1.60** | 22, 221 | 84, 377 | 152, 1,114 | 72, 303 | **Seven waits missed**, and rejected for three parts' bot lag of 0.11, 0.14 and 1.6 s. 61,225 players and 37 million writes checked, with no violation. |
+
+**Run 24 is worse than run 16 in its cores and in all of these p99.** Its cores include 1.8 from the log of the machine that lost its power. The test of the hosts predicted nothing: the gateway machine that later lost 4.1 cores had lost none in it, and was among the quickest.
+
+Stolen cores of each machine, over the whole measurement, in the order of their nodes:
+
+| run | machines | cores |
+|---|---|---|
+| 23 | data | 1.3, 0.7 and 0.2, by size |
+| 23 | gateway | 1.5, 0.1, 0.2, 0.2, 0.4, 0.6 |
+| 24 | data, without node 14, which lost 0.3 before its power loss | 0.6, 1.7, 0.4, 3.2, 1.2, 1.3, 1.9, 0.6, 0.1, 1.3, 0.2, 0.1, 1.1, 0.3, 0.4, 0.5, 1.7, 0.4, 1.3, 0.7, 2.2, 0.4, 0.6, 1.0, 0.1, 1.6, 0.5, 0.7, 0.2, 0.1, 0.2, 0.9, 0.4, 0.3, 0.2 |
+| 24 | gateway | 0.2, 0.5, 1.7, 0.2, 0.3, 0.2, 0.7, 0.2, 0.5, 0.3, 0.7, 0.5, 1.8, 2.2, 0.2, 0.2, 0.3, 0.3, 0.7, 0.7, 0.3, 0.7, 0.5, 0.1, 0.6, 0.2, 1.4, 0.0, 0.4, 1.4, 0.7, 0.3, 0.2, 1.8, 0.8, 0.5, 0.9, 0.1, 0.7, 0.3, 0.4, 1.8, 0.4, 0.3, 0.3, 0.1, 0.7, 1.0, 4.1, 0.3, 1.1, 0.9, 0.2, 0.3, 0.6, 0.9, 0.2, 0.5, 0.9, 0.1 |
+
+### Where the time went
+
+Runs 23 and 24 took 3.1 and 4.9 times the limit of 3.0 cores per 60,000 players.
+
+| players | threads | count | cores | computing | kernel | disk | runnable | idle | busy: median, p90, worst node |
+|---|---|---|---|---|---|---|---|---|---|
+| 61,250 | gateway loops | 18 | 5.7 | 15% | 16% | 0% | 1% | 68% | 32, 37, 37% |
+| | main loops of data nodes | 3 | 1.4 | 37% | 9% | 0% | 1% | 53% | 45, 52, 52% |
+| | scene loops | 6 | 1.0 | 14% | 4% | 0% | 0% | 83% | 17, 20, 20% |
+| | query workers | 12 | 0.2 | 2% | 0% | 0% | 0% | 98% | 2, 2, 2% |
+| | main loops of gateways | 6 | 0.3 | 2% | 3% | 0% | 1% | 94% | 6, 10, 10% |
+| | `log` | 3 | 0.2 | 1% | 5% | 9% | 0% | 84% | 16, 17, 17% |
+| 612,500 | gateway loops | 180 | 75.2 | 24% | 18% | 0% | 5% | 53% | 46, 54, 71% |
+| | main loops of data nodes | 35 of 36 | 15.8 | 33% | 12% | 0% | 5% | 50% | 46, 68, 80% |
+| | scene loops | 70 | 24.9 | 31% | 5% | 0% | 4% | 60% | 38, 50, 66% |
+| | query workers | 140 | 13.0 | 8% | 1% | 0% | 4% | 87% | 12, 17, 26% |
+| | main loops of gateways | 60 | 7.5 | 7% | 6% | 0% | 3% | 84% | 14, 21, 28% |
+| | `log` | 35 | 1.5 | 1% | 4% | 8% | 1% | 86% | 13, 19, 22% |
+
+Against ten times the base, run 24 took 56 cores more: 26 in scene loops and query workers, 18 in gateway loops, and 4 in gateways' main loops. Against run 16, the gateways' main loops fell from 9.9 to 7.5 cores, although there were more of them. The
+gateway loops rose by 5.9, and scenes by 4.2; we did not find out why. The base's gateway machines were about 5% quicker than the others in the test of the hosts.
+
+**Why the last were last.** The gateways' own p99 of `update_ack` was 72 ms at best, 76 at the median, 111 at the 90th percentile and 1.7 s at worst. For `landing` it was 303, 647, 1,049 and 2,228 ms. So the tail again came from the data side.
+All three hosts of one cell withheld 1.0 to 3.6 cores. One of them had a verdict for the first 90 s, and its partners had the busiest scene loops and, at 80%, the busiest main loop. Every landing waits for that cell. We did not trace single requests.
+
+### Faults
+
+| fault in run 24 | result |
+|---|---|
+| 12,000 players sync to one station within 3 s | Their `landing` took 287 ms at the median, but **over 1% failed**. Bystanders' p99 were 492, 999 and 6,160 ms for `update_ack`, `update_delivery` and `landing`; on the median gateway, all players' were 82, 176 and 1,311. The phase includes the first 0.6 s of the next fault. |
+| 14 s later, the leader of two shards is cut off and loses power | Writes resumed within 1.7 s on 54 of 60 gateways, and views within 4.5 s on 56. **On the others, writes waited 2.1 to 5.7 s and views 7 to 33 s**, and 505 connections were lost. Four of those six hosts withheld 1.4 to 4.1 cores, and their bots lagged; two did not. Afterwards, bystanders had 459, 852 and 4,456 ms, and 3.5% of their view time was incomplete. |
+
+**Open.** The median gateway's memory rose from 0.7 to 1.6 GiB after the power loss. On the one that we read, nearly all of that came in the last 15 s, when most landings were late. We do not know what held it, or whether it would have stopped.
