@@ -15,9 +15,15 @@ The C++ SDKs of a7f2478 and 303b1f4 were not run.
 
 | release | drill: updates, two-vessel writes and messages read back | the same from the backup | bots: writes, landings, segments in the store, violations | tutorial |
 |---|---|---|---|---|
-| a7f2478 | 1,228, 3,412, 1,227 | 379, 1,037, 378 | 20,888, 473, none, 0 | passes |
-| 303b1f4 | 1,180, 3,275, 1,180 | 381, 1,041, 379 | 20,878, 482, 74, 0 | passes |
-| 3f07c25 | 1,190, 3,299, 1,190 | 373, 1,019, 371 | 20,893, 464, 77, 0 | passes |
+| a7f2478 | 1,215, 3,367, 1,214 | 378, 1,028, 375 | 20,911, 488, none, 0 | passes |
+| 303b1f4 | 1,226, 3,380, 1,225 | 380, 1,029, 380 | 20,929, 481, 83, 0 | passes |
+| 3f07c25 | 1,215, 3,347, 1,215 | 385, 1,043, 385 | 21,327, 478, 78, 0 | passes |
 
-These are from commit 6176b766. No run found a defect. One later run of the drill failed by its own error: it looked up an update by the sequence in its reply, which the protocol
+These are from commit 01656a6e, and took 66 s side by side. Two full runs on earlier commits passed too.
+No run found a defect. In another, the drill failed by its own error: it looked up an update by the sequence in its reply, which the protocol
 defines as zero for an acknowledged retry. It now finds updates by their payloads. Given the final ledger instead of the backup's, its check of the restore fails, as it must.
+
+## The stand-alone reproductions
+
+Of the 51 scripts that reproduce earlier bugs on real processes, 49 pass: 48 at 01656a6e, and the one that takes 11 minutes at 6eb068f5. The other two stop at the refused
+`cluster add` of a one-node cluster, before their trigger. [No safe design passes them](../decisions/one-node-growth.md), and `test_old_disk.py` runs their steps on growth by restore.
