@@ -54,7 +54,7 @@
 | [history](decisions/history.md) | Storing vessel history |
 | [identity-providers](decisions/identity-providers.md) | Keys and accounts of an identity provider |
 | [large-clusters](decisions/large-clusters.md) | What grows faster than the players |
-| [leader-selection](decisions/leader-selection.md) | One leader per cell in a large cluster, chosen by latency |
+| [leader-selection](decisions/leader-selection.md) | One leader per cell in a large cluster, chosen by latency, and why it was reverted |
 | [feed-shedding](decisions/feed-shedding.md) | Feeds follow the measured load of scene loops |
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |

@@ -13,7 +13,7 @@ withheld two cores had round trips of 7 to 15 ms, against 2 to 4 ms elsewhere. T
 | Each leader decides | The placement's preferred leader would take the shard back, and gateways and the load planner read that too. |
 | The two quickest nodes of a cell lead one shard each | Measured below. It saves no frames, and still needs two good hosts of three. |
 | Stolen time as the signal | It misses slow processors: one leader had round trips of 8 ms with 0.3 cores withheld. |
-| **The controller gives all shards of a cell to one node, and replaces it when its round trips are long** | Chosen. |
+| **The controller gives all shards of a cell to one node, and replaces it when its round trips are long** | Built, measured and [reverted](#choice). |
 
 It applies only with more data nodes than shards, and at least as many gateway-only nodes. A smaller cluster needs all main loops as leaders, and without enough gateways the players would follow their leader.
 
@@ -43,6 +43,11 @@ when the controller chooses another follower. That change has only a test in vir
 It moved 11 cells in 140 s, which the hosts' drift explains but which is hardly at rest. In a cell without a quick node, the leader's main loop was 80% busy with both shards, and feeds pass through that loop. Splitting such a cell's shards again is the next thing to try.
 
 That run also found a bug. A replica that serves may still be far behind: the leader changed 4 s after one had installed a snapshot, and it needed a second. The planner now also reads the leader's count of its lag. That fix has only a unit test.
+
+## Choice
+
+**The design is reverted,** as "Revert the choice of one leader per cell". Its purpose was a shorter tail. In the alternating run, `landing` p99 was 377 ms in both of its phases against 336 and 250 with even leaders, and `update_ack` 86 and 72 ms against 80 and 51.
+The last large run was worse too, and its leaders never came to rest. That evidence is noisy, but none of it favors the design, and 2.5% of the CPU does not pay for a missed wait. Leaders are even again, as in run 16. The code without it has not run at that size since.
 
 ## What a transfer costs
 

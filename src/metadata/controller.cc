@@ -61,7 +61,6 @@ void Controller::finish_round(const ControlResults& reports) {
   if (changes_.empty()) {
     topology = plan_moves(std::move(topology), status, lost_nodes, options_.max_incoming_moves);
     load_planner_.plan_round(topology, status, loop_.get_time());
-    leader_planner_.plan_round(topology, status, loop_.get_time());
     gateway_expiry_.remove_absent_gateways(topology, status, loop_.get_time());
     return propose_if_changed(std::move(topology),
                               [](const StatusOr<internal::ControlResult>& /*result*/) {});

@@ -8,7 +8,6 @@
 #include "metadata/control_channel.h"
 #include "metadata/control_options.h"
 #include "metadata/gateway_membership.h"
-#include "metadata/leader_planner.h"
 #include "metadata/load_planner.h"
 #include "metadata/metadata_group.h"
 
@@ -41,7 +40,6 @@ class Controller {
   ControlChannel& channel_;
   const ControlOptions options_;
   LoadPlanner load_planner_{options_};
-  LeaderPlanner leader_planner_;
   GatewayExpiry gateway_expiry_{options_.gateway_removal_delay};
   bool is_collecting_ = false;
   std::deque<Change> changes_;

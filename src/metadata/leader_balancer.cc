@@ -41,16 +41,12 @@ LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topolo
 std::set<ShardId> LeaderBalancer::sample_candidates() {
   std::set<ShardId> returning_groups;
   std::map<ShardId, Candidate> candidates;
-  const std::map<ShardId, NodeId> previous_leaders = std::exchange(balanced_leaders_, {});
   for (int index = 0; index < topology_.placements_size(); ++index) {
     const ShardId shard(index);
     const internal::Placement& placement = topology_.placements(index);
     const NodeId preferred(placement.nodes(0));
     const bool is_balanced = router_.find_leader(shard) == preferred;
-    if (is_balanced) {
-      once_balanced_groups_.insert(shard);
-      balanced_leaders_[shard] = preferred;
-    }
+    if (is_balanced) once_balanced_groups_.insert(shard);
     if (is_balanced || is_moving(placement) || !placement.target_nodes().empty() ||
         std::ranges::count(router_.get_serving_nodes(shard), preferred) == 0 ||
         !can_lead(router_, preferred)) {
@@ -64,12 +60,7 @@ std::set<ShardId> LeaderBalancer::sample_candidates() {
     const auto previous = candidates_.find(shard);
     const bool has_kept_up = previous != candidates_.end() && previous->second.node == preferred &&
                              follower->match_index >= previous->second.commit_index;
-    MonotonicTime start_time = has_kept_up ? previous->second.start_time : loop_.get_time();
-    // The controller has just chosen this follower, which has not failed, so one sample suffices.
-    if (const auto leader = previous_leaders.find(shard);
-        leader != previous_leaders.end() && leader->second != preferred) {
-      start_time -= options_.leader_return_delay - kSampleInterval / 2;
-    }
+    const MonotonicTime start_time = has_kept_up ? previous->second.start_time : loop_.get_time();
     candidates[shard] = {preferred, start_time, group->commit_index};
     if (has_kept_up) returning_groups.insert(shard);
   }

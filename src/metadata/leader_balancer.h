@@ -44,8 +44,6 @@ class LeaderBalancer {
   // Until then, only groups that their preferred leader has led before are paced.
   const MonotonicTime pacing_start_time_;
   std::set<ShardId> once_balanced_groups_;
-  // Of the groups that their preferred leader led at the previous sample.
-  std::map<ShardId, NodeId> balanced_leaders_;
   MonotonicTime next_transfer_time_;
   std::map<ShardId, MonotonicTime> unfit_transfer_retry_times_;
   // By the possible recipients, which take turns.

@@ -5,10 +5,8 @@
 #include <map>
 #include <set>
 
-#include "cluster/placement.h"
 #include "common/log.h"
 #include "common/path_counter.h"
-#include "metadata/leader_planner.h"
 
 namespace subspace {
 namespace {
@@ -157,13 +155,7 @@ void LoadPlanner::plan_round(internal::Topology& topology, const internal::Clust
   add_samples(status, now);
   if (now < next_move_time_ || !is_settled(topology, status)) return;
   next_move_time_ = now + options_.load_move_interval;
-  std::vector<ShardCost> costs = costs_;
-  // LeaderPlanner may choose any replica, so only whole shards move.
-  if (selects_leaders_by_latency(topology)) {
-    for (ShardCost& cost : costs)
-      cost.each_replica += std::exchange(cost.leader, 0) / kReplicationFactor;
-  }
-  plan_load_move(topology, costs, options_.min_busiest_cores);
+  plan_load_move(topology, costs_, options_.min_busiest_cores);
 }
 
 void LoadPlanner::add_samples(const internal::ClusterStatus& status, MonotonicTime now) {

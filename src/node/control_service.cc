@@ -180,7 +180,6 @@ internal::NodeReport ControlService::make_report() const {
       if (is_ephemeral(peer)) report.add_linked_ephemeral_node_ids(peer.value);
     }
     report.set_slow_reason(data->latency_monitor->get_slow_reason());
-    report.set_round_trip_us(data->latency_monitor->get_delays()[SlowResource::kNetwork] / 1us);
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();
     report.set_growth_period_ms(data->storage_monitor.get_growth_period() / 1ms);
