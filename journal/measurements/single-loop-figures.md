@@ -105,4 +105,4 @@ two later runs met it.
 
 **100 nodes** (48 with data) ran `steady --scale 0.05` on 14 cores with no violation in 465,000 writes
 and 2.4 million deliveries. They used 13 cores and 3.3 GiB, and missed `update_ack` (p99 47 ms),
-`update_delivery` (121) and `chat` (119). [Testing](../../docs/testing.md#results) has 1,000 simulated machines.
+`update_delivery` (121) and `chat` (119). [Earlier runs](earlier-fault-runs.md) have 1,000 simulated machines.
