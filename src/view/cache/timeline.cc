@@ -52,7 +52,10 @@ void Timeline::add_successor(uint64_t sequence, UniverseTime stamp) {
                              : std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
   if (successor == entries_.begin()) return;
   Entry& predecessor = *std::prev(successor);
-  predecessor.next_stamp = std::min(predecessor.next_stamp, stamp);
+  const bool is_outdated_head =
+      predecessor.next_stamp == kEndOfTime && predecessor.sequence + 1 < sequence;
+  predecessor.next_stamp =
+      is_outdated_head ? predecessor.stamp : std::min(predecessor.next_stamp, stamp);
 }
 
 void Timeline::add_head(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry) {

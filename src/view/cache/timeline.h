@@ -61,7 +61,8 @@ class Timeline {
     }
   }
 
-  // The version before `sequence` is in effect only until `stamp`.
+  // The version before `sequence` is in effect only until `stamp`. An earlier head has missed
+  // writes, so a gap follows it.
   void add_successor(uint64_t sequence, UniverseTime stamp);
   // `version` stands for all those from `first_sequence` on. Call add_successor() first.
   void add_head(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/path_counter.h"
 #include "feed/lag_bounds.h"
 
 namespace subspace {
@@ -177,6 +178,12 @@ void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, Monotoni
   Timeline& timeline = vessel.timeline;
   const HeldVersion* previous_head = timeline.find_head();
   timeline.add_successor(run.first_sequence, run.time);
+  // That head was sent for a closed subscription, after which the feed reported no writes.
+  if (previous_head != nullptr && previous_head->sequence + 1 < run.first_sequence) {
+    SUBSPACE_COUNT_PATH("outdated_head_detected");
+    previous_head = nullptr;
+    report_missed_writes(vessel);
+  }
   if (!decoded_.empty()) {
     decoded_[0]->log_time = run.log_time;
     if (timeline.is_full()) timeline.evict_versions(now);

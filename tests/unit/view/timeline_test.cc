@@ -73,6 +73,27 @@ TEST(TimelineTest, OverlappingRunsYieldExactlyTheirVersionsAndEvents) {
   }
 }
 
+// A gateway that is behind may apply the head that a feed sent for a subscription that has closed.
+TEST(TimelineTest, HeadThatMissedWritesIsFollowedByAGap) {
+  std::mt19937 random(1);
+  const std::vector<HeldVersionPtr> history = make_history(random);
+  for (const bool is_write : {true, false}) {
+    for (const size_t next_index : {5, 6}) {
+      Timeline timeline;
+      timeline.add_head(history[4], history[4]->sequence, {});
+      if (is_write) {
+        timeline.add_successor(history[next_index]->sequence, get_stamp(next_index));
+        timeline.add_head(history[11], history[next_index]->sequence, {});
+      } else {
+        timeline.add_run({&history[next_index], 1}, kEndOfTime, {});
+      }
+      const UniverseTime time = get_stamp(next_index) - 1ms;
+      EXPECT_EQ(timeline.select_version(time, kEndOfClusterTime).is_exact, next_index == 5)
+          << "is_write " << is_write << ", next_index " << next_index;
+    }
+  }
+}
+
 TEST(TimelineTest, RetainedVersionsOutliveTheirRun) {
   std::mt19937 random(1);
   Timeline timeline;
