@@ -664,3 +664,21 @@ Listed by their author.
 |---|---|
 | `test_released_disk_serves_only_once_the_operator_has_confirmed_it` removes `cluster_name` from its configuration. | The same assertions. It had run a released disk under another cluster's name, which [is now refused](../decisions/cluster-name.md), and has a test of its own. |
 | `merge --record` needs `--sample` for the weaker check. | Stricter. |
+
+## The changes from 2cb4574b to 56e2b094
+
+A reader who wrote none of them, but for the last row, read the changes to existing tests, the checker and the benchmark, but only some of the added tests. No scenario file changed.
+
+| change | verdict |
+|---|---|
+| The two changes of the table above | The first is equal, and the second stricter. |
+| `test_empty_list_of_sites_is_not_ignored` expects an empty list instead of an error. | Equal: the list is still not ignored. |
+| The checker compares an operator's rename with its requested target, and matches an unknown rename by it. | Stricter. Only an event without a recorded request may still change any one name. |
+| The compatibility drill finds updates by their payloads. | Equal. It still compares each sequence that a reply stated. |
+| `NodesOfOneMachineShareItsGatewayLoops` expects loops for three nodes on five CPUs. | Equal; the former expectation moved to four CPUs. |
+| `TableKeepsEachBandThroughMovesAndErasures` replaces bands instead of clearing them. | Equal. `clear_band` is gone. |
+| `outlier_detector_test` has a fourth delay, `error_bound_test` names its fields, and `round_scheduler_test` wraps its loop. | Equal. |
+| The fault `slow_disk` also delays a tenth of the reads. | Harder, so its waits are **not comparable** with earlier runs. |
+| `--server-cpus` flushes dirty pages first. | It removes stalls that a recent build caused. Latencies may be lower than in earlier runs for that reason alone. |
+| The tests of leader selection are gone. | They came and went with that feature. |
+| The simulator requires all members in a client's address list, or 16 distinct ones. | Equal up to 16 nodes. Above that the former check could not pass, and the new one does not notice a list that lacks a new member. The reader's own change; nobody else has read it. |
