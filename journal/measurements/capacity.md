@@ -61,3 +61,32 @@ login ramps. Ten loops were not run at these sizes, and neither was one node per
 The eight loops and their relays took 81 to 86 µs per player and second, and the ten 89. That and the compaction in run 3 are why 72,000 players took less CPU than 66,000.
 
 **Latency limits the release, before any loop saturates.** Its median `update_ack` is 12.3 to 13.1 ms, against 7.2 to 7.7, so its p99 is within 2 ms of the limit at every size.
+
+## Commit 01656a6e
+
+This commit keeps ten gateway loops on nine nodes. The plan was to bisect it from 87,000 players, and the release from 75,000, with the options above and a timeout of 150 s for each login ramp. The runs followed
+[those of 60,000](steady-cost.md#commit-01656a6e) on the same machine. **The host withheld CPU time during all of them, and none met its waits, so they give no capacity.** None was checked or repeated, and no time remained for another machine.
+The mean is the time that the virtual CPUs waited for the host, divided by the whole run's duration.
+
+| run | server | players | mean cores withheld | login ramp | cores | GiB | bots' cores |
+|---|---|---|---|---|---|---|---|
+| 1 | 01656a6e | 87,000 | 3.2 | **timeout**; 64,000 to 64,300 online for the last 30 s | 10.8 to 11.4 | 13.8 | 8.8 |
+| 2 | 3f07c25 | 75,000 | 1.5 | 110 s | 13.45 | 12.7 | 10.26 |
+| 3 | 01656a6e | 81,000 | 2.0 | **ended by the benchmark as stalled**; 71,200 to 71,400 online | 11.5 to 12.2 | 13.2 | 9.6 |
+| 4 | 3f07c25 | 69,000 | 1.0 | 95 s | 11.29 | 11.1 | 8.96 |
+| 5 | 01656a6e | 75,000 | 1.5 | **timeout**; 72,400 online for the last 30 s | 11.7 to 12.6 | 13.1 | 10.0 |
+
+The figures of runs 1, 3 and 5 are from the ramp's last progress lines. Those runs never reached the measurement, so they have no waits and no time by thread.
+
+| p99, ms | `update_ack` | `update_delivery` | `landing` | `command` | `chat` | `chat_broadcast` | `replay` | `correction` | `login` | degraded | bytes | bots' lag | steal in the window, cores | busiest loop |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| run 2 | **238** | **508** | **1,147** | **225** | **385** | **623** | **410** | **2,163** | **over 1% failed** | 1.8% | 802 | 48 | 4.79 | 87% |
+| run 4 | **96** | **193** | **393** | 92 | **217** | 442 | **156** | 819 | 434 | 0.001% | 784 | 6.1 | 1.41 | 73% |
+
+A constant number of players online is what [admission control](../../docs/performance.md#overload) produces at a pressure of 1 to 2, and late timers raise the pressure. That is the probable cause; the refusals and the pressure were not recorded.
+The more the host withheld, the fewer players got in.
+
+**A regression since 2cb4574b is not excluded.** With the same mean steal, the release admitted all 75,000 players, and 01656a6e did not, although most of the release's steal may have come after its ramp. And 01656a6e took about 12 cores for 72,400
+players and the pending logins, where 2cb4574b took 9.06 for 72,000 on a quiet host. The bots also took a third more than there. The next step is one run of 75,000 on a quiet host.
+
+The plot keeps the runs of the undisturbed host, because 01656a6e has no waits to plot above 60,000.

@@ -63,3 +63,22 @@ which took 5.2 µs against 13.4 without the scenario's viewers. The checker foun
 The separate loops explain about half of the difference. On a busy machine, without profile guidance and at half the rate, one loop per node took 11.0 and 8.5 µs, beside 12.2 and 9.7 with scene and gateway loops.
 The rest was not traced. Candidates are the viewers, the second table of heads that one loop keeps too, and [the update log's lists](../decisions/update-log.md#each-change), which made `store` dearer in this scenario.
 The release was not run beside it. Nothing was changed for this figure. [update-cost](../decisions/update-cost.md) has a later profile, and two small gains.
+
+## Commit 01656a6e
+
+The steps of `make bench-peers`, with profile guidance and unbound loops, one run each on a 32-core AMD EPYC machine. The host withheld 0.03 cores on average. The checker found no violation.
+
+| system | µs of CPU per update | updates per second |
+|---|---|---|
+| subspace | 7.29 | 561,406 |
+| Valkey 9.1 | 14.70 | 161,355 |
+| PostgreSQL 15 | 18.18 | 430,936 |
+
+**That is 0.50 of Valkey's CPU, and misses the target of 0.39,** which is 5.7 µs here. The difference from the earlier 0.52 is smaller than runs vary: PostgreSQL alone took a quarter less than on that machine.
+With 512 updates in flight per connection, `update_ack` was 21.5 ms at the median and 57 ms at p99.
+
+| threads | main loops | scene loops | `store` | gateway loops | flushes and compaction | `log` |
+|---|---|---|---|---|---|---|
+| µs per update | 2.6 | 1.4 | 1.4 | 1.1 | 0.4 | 0.3 |
+
+The scene loops and `store` each took 0.3 µs less than at e652e90d, and the main loops 0.1 more.

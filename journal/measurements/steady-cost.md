@@ -81,3 +81,59 @@ The bytes are within the target of 1,800, which does not count, because views we
 | `log` | 3 | 0.15 | 2% | 3% | 11% | 3% | 81% | 19, 20, 20% |
 
 The gateway loops were nearly saturated, while over 3 of the 16 CPUs idled.
+
+## Commit 01656a6e
+
+The same method and options, with unbound loops on nine nodes, under the bots of 01656a6e, on another 32-core AMD EPYC virtual machine. The two builds took 647 s side by side. These are all the runs of
+this size, in their order. **None was checked, and none was repeated.** The host was quiet for four runs, and then withheld CPU time for 25 minutes, which also covered [the larger runs](capacity.md#commit-01656a6e).
+The last column is the time that the virtual CPUs waited for the host, divided by the whole run's duration.
+
+| run | server | cores | GiB | bytes per player and second | thousand frames/s | waits missed | degraded | bots' cores | bots' p99 lag, ms | steal in the window, cores | mean cores withheld |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 3f07c25 | 9.49 | 9.7 | 819 | 436 | 0 | 0% | 7.57 | 2.3 | 0.01 | 0.01 |
+| 2 | 01656a6e | 8.55 | 10.0 | 794 | 407 | 0 | 0% | 7.24 | 1.2 | 0.02 | 0.03 |
+| 3 | 3f07c25 | 9.68 | 9.7 | 824 | 438 | 0 | 0% | 7.44 | 2.0 | 0.01 | 0.01 |
+| 4 | 01656a6e | 8.36 | 9.9 | 809 | 407 | 0 | 0% | 7.00 | 1.1 | 0.02 | 0.01 |
+| 5 | 3f07c25 | **no result** | | | | | | | | | **4.7** |
+| 6 | 01656a6e | 9.26 | 10.1 | 794 | 407 | **5** | **0.009%** | 7.67 | 3.6 | **2.17** | **0.8** |
+
+Run 5 reached my timeout of 150 s for the login ramp, with 58,477 players online, still rising, at about 12 cores. The other ramps took 48 to 52 s.
+
+| median / p99, ms | `update_ack` | `update_delivery` | `landing` | `command` | `chat` | `chat_broadcast` | `replay` | `correction` | `login` |
+|---|---|---|---|---|---|---|---|---|---|
+| limit | 25 | 100 | 250 | 100 | 100 | 500 | 100 | 1,000 | 2,000 |
+| 1, 3f07c25 | 12.3 / 23.0 | 68 / 92 | 70 / 109 | 10.5 / 43 | 43 / 65 | 94 / 426 | 53 / 86 | 385 / 819 | 90 / 147 |
+| 2, 01656a6e | 9.0 / 14.8 | 66 / 88 | 62 / 100 | 8.4 / 24 | 35 / 54 | 96 / 426 | 53 / 82 | 377 / 819 | 76 / 131 |
+| 3, 3f07c25 | 12.5 / 23.6 | 68 / 94 | 70 / 111 | 11.3 / 42 | 44 / 68 | 102 / 426 | 53 / 86 | 385 / 819 | 90 / 135 |
+| 4, 01656a6e | 9.0 / 14.6 | 66 / 86 | 62 / 100 | 8.2 / 23 | 35 / 54 | 98 / 426 | 53 / 82 | 385 / 819 | 82 / 131 |
+| 6, 01656a6e | 10.0 / **82** | 74 / **233** | 68 / **295** | 9.5 / 76 | 39 / **254** | 106 / 459 | 56 / **172** | 385 / 819 | 92 / 393 |
+
+**The two complete pairs give 0.90 and 0.86 of the release's CPU, so the target of 0.7 is missed.** The undisturbed pair of dcfae586 gave 0.87, so **these runs show no gain since then.** That commit had bound loops,
+which [cost less CPU](../decisions/loop-stalls.md#unbound-loops), and six nodes. Runs 2 and 4 meet the targets for `update_ack` and bytes, and **run 6 misses that for `update_ack`**, with degraded views.
+The p99.9 of `update_ack` was 18 and 19 ms, against the release's 44 and 45. Its median rose from 7.5 to 9.0 ms since dcfae586, probably through [the pacing of main loops and relays](../decisions/relay-ticks.md).
+
+### Where the time goes in 01656a6e
+
+The runs took 2.9, 2.8 and 3.1 times the limit of 3.0 cores. The shares are from run 2, the more expensive of the undisturbed runs.
+
+| threads | count | cores in runs 2, 4, 6 | computing | kernel | disk | runnable | idle | busy: median, p90, worst node |
+|---|---|---|---|---|---|---|---|---|
+| gateway loops of gateway-only nodes | 7 | 3.76, 3.58, 4.03 | 27% | 27% | 0% | 3% | 43% | 58, 59, 59% |
+| gateway loops of data nodes | 3 | 1.65, 1.57, 1.75 | 16% | 39% | 0% | 3% | 42% | 58, 59, 59% |
+| main loops of data nodes | 3 | 1.15, 1.09, 1.22 | 28% | 10% | 0% | 6% | 56% | 44, 45, 45% |
+| scene loops | 3 | 0.74, 0.70, 0.81 | 24% | 1% | 0% | 4% | 71% | 28, 31, 31% |
+| `store` | 3 | 0.33, 0.32, 0.34 | 11% | 0% | 0% | 1% | 88% | 12, 12, 12% |
+| relays | 6 | 0.29, 0.27, 0.34 | 2% | 2% | 0% | 3% | 93% | 8, 9, 9% |
+| compaction | 3 | 0.25, 0.46, 0.37 | 7% | 1% | 0% | 0% | 92% | 8, 15, 15% |
+| `log` | 3 | 0.17, 0.17, 0.17 | 1% | 5% | 11% | 3% | 80% | 20, 21, 21% |
+| `read` | 7 | 0.15, 0.14, 0.16 | 2% | 0% | 0% | 3% | 95% | 5, 6, 6% |
+
+No node is an outlier, so there is no long tail among nodes. The late requests of run 6 coincide with the host's steal, while no loop was more than 66% busy. The cost is work:
+
+| cores in the first and second pair | 3f07c25 | 01656a6e | ratio | limit | times the limit |
+|---|---|---|---|---|---|
+| gateway loops | 6.36, 6.44 | 5.41, 5.15 | 0.85, 0.80 | 2.15 | 2.5, 2.4 |
+| all other threads | 3.13, 3.24 | 3.14, 3.21 | 1.00, 0.99 | 0.85 | 3.7, 3.8 |
+| all | 9.49, 9.68 | 8.55, 8.36 | 0.90, 0.86 | 3.0 | 2.9, 2.8 |
+
+The whole gain is in the gateway loops. The target needs 1.9 and 1.6 cores fewer, which is about a third of those loops.
