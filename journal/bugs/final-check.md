@@ -37,7 +37,8 @@ but their load was uneven and their waits mean nothing: write gaps reached 19 s 
 | `faults`, with 500 players of which 200 take short warps at a crowded launch site | 3700111: 236 | | 3700132: 242 | 3700142: 239 |
 | `faults`, with 2 shards on 6 data nodes and 6 gateways | | 3700121: 498 | 3700131: 471, lagged | 3700141: 480, lagged |
 
-The last code, 56e2b094, adds the fix below and a revert to dbb42ad9. There was time for one run of 45 s on it (seed 3700151, 146,000 writes), with a kill, a pause and a partition.
+The last code, 56e2b094, adds the fix below and a revert to dbb42ad9. There was time for one run of 45 s on it (seed 3700151, 146,000 writes), with a kill, a pause and a partition. The [checked runs at full size](../measurements/machine-loss.md#three-alternating-runs-against-the-release) are of that commit too.
+So is a last run of the compatibility drill, which passed for all three releases.
 
 ## Simulator
 
@@ -46,7 +47,7 @@ The last code, 56e2b094, adds the fix below and a revert to dbb42ad9. There was 
 | 158e6283 | 150 | passed |
 | b3eeb1b3 | 300; 200 with `--no-faults`; 200 with `--crowd`; 150 with `--starve` | passed |
 | 01656a6e | 3710001 to 3711000; 150 with each of those options; one with `--nodes 100` | two failed, see below |
-| 56e2b094 | 3730001 to 3730680; 3720001 to 3720500 and 3714001 to 3714100 with `--starve`; 3740001 to 3740200 with `--crowd` | passed |
+| 56e2b094 | 3730001 to 3730680; 3720001 to 3720500, 3714001 to 3714100 and 3750001 to 3750600 with `--starve`; 3740001 to 3740200 with `--crowd` | passed |
 
 At 2b6209b0, before the last changes to gateways and slow nodes, all 43 planted bugs were caught, the slowest five after 91, 111, 139, 221 and 318 seeds.
 

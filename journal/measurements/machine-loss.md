@@ -76,3 +76,35 @@ Checked, with unbound loops, one run each, and no violation or degraded view.
 |---|---|---|---|---|---|
 | `station_crowd`, 1,024 bots per UDP socket | 21 + 11 | 6.3 | 36,315 for the arrivals, once crowded | bystanders: 16, 86, 94, 52 | Every wait met, the arrivals' too. |
 | `realistic --duration 60` | 16 + 16 | 9.4 | 1,537 | 15, 90, 100, 59 | Every wait met, `definition` at 52 ms. Compilers ran during its import. With bound loops it [missed two](../decisions/loop-stalls.md#unbound-loops) here, and [one on an AMD host](steady-cost.md). |
+
+## Three alternating runs against the release
+
+Commit 56e2b094 and the release, both from `make build` and under the bots of 56e2b094, on the same Intel machine, with 21 + 11 CPUs and 1,024 bots per UDP socket. The release had `--nodes 21 --no-check`.
+These are all the runs, in their order. The benchmark accepted each, and the host withheld at most 0.01 cores. Other tests ran only during the read-back and check of the third and fifth, and the imports that followed.
+
+| server | cores | GiB | write gap, view gap, s | worst window's p99, ms: `update_ack` | `update_delivery` | `landing` | `command` | `chat` | `chat_broadcast` | `replay` | degraded |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 56e2b094 | 8.45 | 17.2 | 0.52, 3.44 | 19 | 88 | 131 | 94 | 63 | 426 | 84 | 0.02% |
+| 3f07c25 | 10.23 | 18.5 | 0.89, 4.35 | **35** | **135** | **885** | 98 | 94 | 434 | **106** | 0.10% |
+| 56e2b094 | 8.89 | 16.6 | 0.75, 3.48 | 18 | 90 | 156 | 94 | 58 | 418 | 86 | 0.05% |
+| 3f07c25 | 10.64 | 18.4 | 0.90, 4.52 | **38** | **119** | **1,343** | 98 | **102** | 434 | **102** | 0.20% |
+| 56e2b094 | 9.09 | 16.6 | 1.03, 3.56 | 20 | 90 | 135 | 94 | 62 | 426 | 86 | 0.07% |
+| 3f07c25 | 10.38 | 18.4 | 1.17, 4.58 | **36** | **131** | **885** | 98 | **102** | **524** | **113** | 0.18% |
+
+**56e2b094 met every wait in all three runs, with no violation** in 396 to 399 million deliveries each. It took 0.83, 0.84 and 0.88 of the release's CPU. Only the storm's crowd was degraded, and only in the phase that ends 2 s before the machine returns.
+The release missed four to six waits, and also degraded other cohorts and later phases. It did far better here than [on an AMD host](time-accounting.md), where both gaps were 39 s and its bots lagged, so the host, the cheaper bots and the
+[flush before each run](../decisions/loop-stalls.md#writeback-of-other-programs-files) account for much of the difference from the early figures. **No AMD host has run this build.**
+
+The waits are those of all players. The 20 sleepers alone had a `landing` p99 of **737 to 934 ms** in the window in which they first sync to the recorded storm, and of 111 to 176 ms in the next. The release's was 3.8 to 4.6 s in the first.
+
+| threads of the last run of 56e2b094 | count | cores | computing | kernel | disk | runnable | busy: median, p90, worst node |
+|---|---|---|---|---|---|---|---|
+| gateway loops of gateway-only nodes | 12 | 4.53 | 30% | 9% | 0% | 2% | 40, 44, 44% |
+| main loops of data nodes | 3 | 1.14 | 32% | 7% | 0% | 3% | 42, 44, 44% |
+| gateway loops of data nodes | 3 | 1.10 | 26% | 12% | 0% | 1% | 41, 43, 43% |
+| scene loops | 3 | 0.88 | 29% | 1% | 0% | 2% | 30, 37, 37% |
+| `store` | 3 | 0.36 | 12% | 0% | 0% | 0% | 12, 14, 14% |
+| `read` | 9 | 0.30 | 3% | 0% | 0% | 1% | 3, 10, 10% |
+| relays | 6 | 0.27 | 2% | 3% | 0% | 1% | 6, 6, 6% |
+
+A run of a8fddda0 with the stall probe, without profile guidance and before that flush, **missed five waits** after a log sync of 364 ms. [replays-of-crowds](../decisions/replays-of-crowds.md#result) has the two runs before it.

@@ -105,3 +105,8 @@ A third fewer instructions gave less than a tenth of the time. I had expected mo
 Decoding into the mirror would save at most 0.11 ms. It was not built: a malformed record would leave a frame half applied, and a frame's whole versions would have to be applied before its differences are decoded.
 
 The module had grown to 963 KB. 213 KB of that was `boost::container::deque`'s assignment, once for each type of element. It now has 750 KB, and 212 KB with gzip.
+
+## All SDKs side by side
+
+One more run at 0f4a95b2 had all twelve drivers at once, beside other work, at a load average of 13. With updates of 256 vessels, the game's thread took 0.22 to 0.49 ms in C++, C and C#, 0.62 and 0.78 in Python, and 0.89 in Node.
+**Four rows missed 1 ms:** Chromium with 1.16, its hidden tab with 1.17, Python's listener of every version with 1.12, and the `any` wheel with 20.6. No run had the machine to itself.
