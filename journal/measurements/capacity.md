@@ -90,3 +90,11 @@ The more the host withheld, the fewer players got in.
 players and the pending logins, where 2cb4574b took 9.06 for 72,000 on a quiet host. The bots also took a third more than there. The next step is one run of 75,000 on a quiet host.
 
 The plot keeps the runs of the undisturbed host, because 01656a6e has no waits to plot above 60,000.
+
+## The last code on an Intel host
+
+The stalled logins did not exclude a regression, so 56e2b094 ran once with 84,000 players on an undisturbed 32-core Intel machine, with the same options. **All logged in, and every wait was met,** with no degraded view.
+It took 9.27 cores, 13.2 GiB and 833 bytes per player and second. The p99 was 15.6 ms for `update_ack`, 88 for `update_delivery` and 100 for `landing`. The gateway loops were at most 62% busy, the main loops 46% and the scene loops 38%.
+That host is the fastest of ours, and the release did not run beside it, so this gives no ratio.
+
+Giving three nodes on five CPUs their gateway loops had a side effect that we noticed only afterwards: at 60,000 players on 16 CPUs, the benchmark now starts nine nodes instead of six. The two layouts were not compared.

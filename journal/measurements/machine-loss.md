@@ -108,3 +108,15 @@ The waits are those of all players. The 20 sleepers alone had a `landing` p99 of
 | relays | 6 | 0.27 | 2% | 3% | 0% | 1% | 6, 6, 6% |
 
 A run of a8fddda0 with the stall probe, without profile guidance and before that flush, **missed five waits** after a log sync of 364 ms. [replays-of-crowds](../decisions/replays-of-crowds.md#result) has the two runs before it.
+
+### Other scenarios of that commit
+
+Checked, one run each, with no violation or degraded view. Both took more CPU than [at 8b858dc9](#other-scenarios-on-that-host), by 8 and 12%; we did not establish whether the code or the host changed that. `realistic` now runs on nine nodes instead of six.
+
+| scenario | CPUs | cores | bytes per player and second | worst window's p99, ms: `update_ack`, `update_delivery`, `landing`, `chat` | result |
+|---|---|---|---|---|---|
+| `realistic --duration 60` | 16 + 16 | 10.1 | 1,533 | 14, 88, 106, 57 | Every wait met, `definition` at 36 ms. The gateway loops were up to 73% busy. |
+| `station_crowd`, 1,024 bots per UDP socket | 21 + 11 | 7.1 | 36,570 for the arrivals, once crowded | bystanders: 16, 86, 100, 54 | Every wait met, the arrivals' too. |
+
+Three unchecked runs of `crowd_overload`, side by side on one CPU each, kept the bystanders within the ordinary limits: their `update_ack` p99 was 18, 20 and 16 ms, and 1.2 to 1.6% of their view time was degraded.
+At 16ea75fc, on an AMD host and without profile guidance, it was 40, 28 and 25 ms, with 121, 106 and 104 for `update_delivery`, and 176, 117 and 90 for `chat`.
